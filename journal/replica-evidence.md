@@ -45,7 +45,7 @@ present, because closing a log does not stop its owner.
 **`accept-loss` left no trace,** and a replay after it overbilled by 6.3%. Its report is now stored in the accepting transaction. A
 run's window lies between the newest timestamps of the older runs and its own. A log's window covers every segment without a verified
 replica, not only those declared lost: recovery after an acceptance takes each segment as it finds it. After a restart of all holders,
-that is everything unflushed. A new declaration withdraws the acceptance, whose report did not cover it. The overbilling cannot be prevented, since a surviving result includes the increments whose keys are gone,
+that is everything unflushed. A new declaration withdraws the acceptance, whose report did not cover it. The overbilling cannot be prevented [without event times](bug-accepted-loss-counts-twice.md), since a surviving result includes the increments whose keys are gone,
 so the manual has a procedure that recomputes counters.
 Its first form corrected them up to the workers' checkpoint. On real processes that underbilled by 5%: the correction removed the saved
 increments after the checkpoint, and their keys then suppressed the repetition. The procedure now replays past every sent write first.

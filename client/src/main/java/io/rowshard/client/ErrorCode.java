@@ -21,7 +21,10 @@ public enum ErrorCode {
   INVALID_ARGUMENT,
   /** A different mutation of the row has used the idempotency key. */
   KEY_CONFLICT,
-  /** The event time is older than the table's retention for keys, so a replay is undetectable. */
+  /**
+   * The event time precedes the table's retention for keys or an accepted loss of data, so a replay
+   * is undetectable.
+   */
   KEY_EXPIRED,
   PERMISSION_DENIED,
   /** The client's process lacked memory or threads, or too many callbacks are blocked. */

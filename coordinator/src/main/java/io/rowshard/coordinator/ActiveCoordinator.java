@@ -106,7 +106,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             metadata,
             assigner,
             channelFactory,
-            () -> clocks.getTime().getLatestMillis(),
+            clocks::getTime,
             new MetadataReplication(config.coordinators(), term, metadata, committer));
     drainer = new Drainer(metadata, assigner);
     healthMonitor =

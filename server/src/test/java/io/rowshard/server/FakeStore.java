@@ -104,6 +104,11 @@ public final class FakeStore implements RangeStore {
   public void cancelRead(long readId, PeerIdentity caller) {}
 
   @Override
+  public void setLostEventTimeMillis(long eventTimeMillis) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public byte[] takeCheckpoint() {
     return new byte[0];
   }

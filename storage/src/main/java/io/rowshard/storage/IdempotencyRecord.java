@@ -109,15 +109,22 @@ final class IdempotencyRecord {
             + " was already used in this row by a mutation with a different type, columns or operands, or another condition");
   }
 
-  /** Returns the rejection of {@code mutation} if an earlier use of its key may have expired. */
-  static @Nullable Result checkEventTime(MutationView mutation, long cutoffMillis) {
+  /**
+   * Returns the rejection of {@code mutation} if an earlier use of its key may be expired or lost.
+   */
+  static @Nullable Result checkEventTime(
+      MutationView mutation, long cutoffMillis, long lostEventTimeMillis) {
     long eventTimeMillis = mutation.getEventTimeMillis();
-    return eventTimeMillis == MutationView.NO_TIMESTAMP || eventTimeMillis > cutoffMillis
-        ? null
-        : new Result.Rejected(
-            WriteOutcome.KEY_EXPIRED,
-            "%s has eventTimeMillis %d, but the table's retention only detects replays after %d"
-                .formatted(describeKey(mutation), eventTimeMillis, cutoffMillis));
+    long limitMillis = Math.max(cutoffMillis, lostEventTimeMillis);
+    if (eventTimeMillis == MutationView.NO_TIMESTAMP || eventTimeMillis > limitMillis) {
+      return null;
+    }
+    String detector =
+        limitMillis == cutoffMillis ? "the table's retention" : "since accept-loss, its range";
+    return new Result.Rejected(
+        WriteOutcome.KEY_EXPIRED,
+        "%s has eventTimeMillis %d, but %s only detects replays after %d"
+            .formatted(describeKey(mutation), eventTimeMillis, detector, limitMillis));
   }
 
   private static String describeKey(MutationView mutation) {

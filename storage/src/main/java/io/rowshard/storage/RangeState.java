@@ -40,6 +40,9 @@ final class RangeState {
 
   private final boolean isMerged;
 
+  /** See {@link RangeStore#setLostEventTimeMillis}. */
+  long lostEventTimeMillis;
+
   Memtable active;
 
   /** Newest first. The last may be being flushed. */

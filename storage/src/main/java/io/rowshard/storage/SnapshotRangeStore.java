@@ -47,6 +47,11 @@ final class SnapshotRangeStore implements RangeStore {
   }
 
   @Override
+  public void setLostEventTimeMillis(long eventTimeMillis) {
+    // A snapshot evaluates no mutation.
+  }
+
+  @Override
   public byte[] takeCheckpoint() {
     return Bytes.EMPTY;
   }

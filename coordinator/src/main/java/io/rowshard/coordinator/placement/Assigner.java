@@ -11,6 +11,7 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.LossBounds;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeManifest;
@@ -245,6 +246,10 @@ public final class Assigner {
             .setAutomaticEnd(upperRecord.getAutomaticEnd())
             .setCoversRemovedBounds(true)
             .setManifest(manifest);
+    if (lowerRecord.hasLossBound() || upperRecord.hasLossBound()) {
+      record.setLossBound(
+          LossBounds.mergeBounds(lowerRecord.getLossBound(), upperRecord.getLossBound()));
+    }
     if (upperRecord.getAutomaticStart()) {
       Range merged = metadata.createRange(record.setMerged(true), lower.getOwner());
       merged.setStoredBytes(lower.getStoredBytes() + upper.getStoredBytes());

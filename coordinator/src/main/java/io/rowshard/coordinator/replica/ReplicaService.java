@@ -12,6 +12,7 @@ import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.CommandId;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
@@ -39,7 +40,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -50,7 +50,7 @@ public final class ReplicaService {
   private static final int MAX_RETAINED_OPERATION_COUNT = 16;
 
   private final Metadata metadata;
-  private final LongSupplier clusterTimeMillis;
+  private final Supplier<ClusterTime> clusterTime;
   private final MetadataReplication metadataReplication;
   private final ReplicaAuditor auditor;
   private final BlockedRecoveries blockedRecoveries;
@@ -64,9 +64,9 @@ public final class ReplicaService {
       Metadata metadata,
       Assigner assigner,
       Function<Address, RpcChannel> channelFactory,
-      LongSupplier clusterTimeMillis,
+      Supplier<ClusterTime> clusterTime,
       MetadataReplication metadataReplication) {
-    this.clusterTimeMillis = clusterTimeMillis;
+    this.clusterTime = clusterTime;
     this.metadata = metadata;
     this.metadataReplication = metadataReplication;
     auditor = new ReplicaAuditor(loop, metadata, channelFactory);
@@ -267,7 +267,7 @@ public final class ReplicaService {
                 id, () -> declarations.values().forEach(recorder::declareReplicasLost));
           }
           return survey
-              .buildReport(clusterTimeMillis.getAsLong(), LongSet.of())
+              .buildReport(clusterTime.get().getLatestMillis(), LongSet.of())
               .setReplicaCount(
                   declarations.values().stream().mapToInt(LossDeclaration::replicaCount).sum())
               .build();
@@ -276,6 +276,10 @@ public final class ReplicaService {
 
   private @Nullable String findAcceptanceWaitReason(ReplicaCommand.AcceptLoss command) {
     if (command.hasFingerprint()) {
+      // The bound of the loss needs the time, without which no server opens a range either.
+      if (clusterTime.get().getInitialMillis() == 0) {
+        return "the cluster time is not known yet";
+      }
       for (Server server : metadata.getServers()) {
         if (auditor.hasUnconfirmedCorruption(server)) {
           return "server %s cannot open, or is still verifying, replicas that may be intact; check its log, or stop it and declare it lost"
@@ -287,6 +291,7 @@ public final class ReplicaService {
   }
 
   private LossOperation.Plan planAcceptance(ReplicaCommand.AcceptLoss command) {
+    long nowMillis = clusterTime.get().getInitialMillis();
     List<Log> logs =
         blockedRecoveries.listRecoveries().stream()
             .filter(recovery -> recovery.getMissingReplicasCount() == 0)
@@ -302,7 +307,8 @@ public final class ReplicaService {
     return new LossOperation.Plan(
         survey,
         () -> {
-          LossReport report = survey.buildReport(clusterTimeMillis.getAsLong(), segmentIds).build();
+          LossReport report =
+              survey.buildReport(clusterTime.get().getLatestMillis(), segmentIds).build();
           // After a change of coordinator, a retry may find that nothing is left to accept.
           if (command.hasFingerprint() && report.getRangeCount() > 0) {
             if (command.getFingerprint() != report.getFingerprint()) {
@@ -310,7 +316,7 @@ public final class ReplicaService {
                   Code.INVALID_ARGUMENT,
                   "the lost logs and runs are no longer those of the report; review a new one");
             }
-            recorder.acceptLoss(survey, segmentIds, report);
+            recorder.acceptLoss(survey, segmentIds, report, nowMillis);
           }
           return report;
         });

@@ -188,8 +188,12 @@ final class SnapshotAttempt {
    * manifest}, and no session.
    */
   static RangeRecord.Builder copyRange(RangeRecord source, RangeManifest manifest, Table table) {
-    return RangeRecord.newBuilder()
-        .setTableId(table.getInfo().getTableId())
+    RangeRecord.Builder copy = RangeRecord.newBuilder();
+    if (source.hasLossBound()) {
+      // The epoch concerns only sessions, and may belong to another cluster.
+      copy.getLossBoundBuilder().setEventTimeMillis(source.getLossBound().getEventTimeMillis());
+    }
+    return copy.setTableId(table.getInfo().getTableId())
         .setStartKey(source.getStartKey())
         .setEndKey(source.getEndKey())
         .setAutomaticStart(source.getAutomaticStart())

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 public final class WriteBatch {
   private final long rangeId;
   private final int epoch;
+  private final RangeEpoch firstEpoch;
   private final long[] unknownSequences;
   private ByteBuf buffer;
   private int offset;
@@ -19,6 +20,7 @@ public final class WriteBatch {
     epoch = request.readInt();
     int unknownCount = request.readInt();
     int mutationCount = request.readInt();
+    firstEpoch = new RangeEpoch(request.readLong(), request.readInt());
     unknownSequences = unknownCount == 0 ? LongArrays.EMPTY_ARRAY : new long[unknownCount];
     for (int i = 0; i < unknownCount; i++) {
       unknownSequences[i] = request.readLong();
@@ -36,6 +38,7 @@ public final class WriteBatch {
   public WriteBatch(WriteBatch other) {
     rangeId = other.rangeId;
     epoch = other.epoch;
+    firstEpoch = other.firstEpoch;
     unknownSequences = other.unknownSequences;
     buffer = other.buffer;
     offset = other.offset;
@@ -48,6 +51,11 @@ public final class WriteBatch {
 
   public int getEpoch() {
     return epoch;
+  }
+
+  /** See {@link WriteRequest}. */
+  public RangeEpoch getFirstEpoch() {
+    return firstEpoch;
   }
 
   public long[] getUnknownSequences() {

@@ -69,7 +69,14 @@ public enum WriteOutcome {
    * A timestamp of a put has expired, so no attempt from now on has an effect, though an earlier
    * one may have had. The payload is a UTF-8 message.
    */
-  TIMESTAMP_EXPIRED(11);
+  TIMESTAMP_EXPIRED(11),
+  /**
+   * A refusal: an operator has accepted a loss in or after the batch's {@code firstEpoch}, so
+   * duplicates of its writes are undetectable. The client fails the mutations with that first epoch
+   * as unknown, and retries the others. The payload is the nanoseconds since the range opened, in
+   * decimal. A younger mutation is retried too, because no earlier owner could save it.
+   */
+  PRECEDES_LOSS(12);
 
   public static final int RESPONSE_HEADER_BYTES = 20;
   public static final int ENTRY_HEADER_BYTES = 13;
@@ -90,7 +97,7 @@ public enum WriteOutcome {
   }
 
   public boolean isRefusal() {
-    return id >= WRONG_OWNER.id && id <= OVERLOADED.id;
+    return (id >= WRONG_OWNER.id && id <= OVERLOADED.id) || this == PRECEDES_LOSS;
   }
 
   public boolean isSaved() {

@@ -11,18 +11,21 @@ import java.io.IOException;
  * <pre>
  * request: maxDelayMicros:u16  sessionHigh:u64  sessionLow:u64  batch*
  * batch:   rangeId:u64  epoch:u32  unknownCount:u32  mutationCount:u32
- *          unknownSequence:u64*  mutation+
+ *          firstRangeId:u64  firstEpoch:u32  unknownSequence:u64*  mutation+
  * </pre>
  *
  * A batch holds a prefix of the session's unresolved mutations for one range, in sequence order. It
  * acknowledges the outcome of every lower sequence, except the ascending {@code unknownSequence}
  * list. The server may delay the request by {@code maxDelayMicros}, so that it shares a log sync
  * with others.
+ *
+ * <p>{@code firstRangeId} and {@code firstEpoch} are the lowest {@link RangeEpoch} in which one of
+ * the batch's mutations, or the target of a resolve, may have been applied.
  */
 public final class WriteRequest {
   public static final int HEADER_BYTES = 18;
   public static final int MAX_DELAY_MICROS = 50_000;
-  public static final int BATCH_HEADER_BYTES = 20;
+  public static final int BATCH_HEADER_BYTES = 32;
 
   /** Encodes a body unchanged, and checks its framing when decoding. */
   public static final Codec<ByteBuf> CODEC =
@@ -53,8 +56,21 @@ public final class WriteRequest {
 
   /** Appends a batch's header. The caller appends the unknown sequences and the mutations. */
   public static void writeBatchHeader(
+      ByteBuf target,
+      RangeEpoch epoch,
+      RangeEpoch firstEpoch,
+      int unknownCount,
+      int mutationCount) {
+    target.writeLong(epoch.rangeId()).writeInt(epoch.epoch());
+    target.writeInt(unknownCount).writeInt(mutationCount);
+    target.writeLong(firstEpoch.rangeId()).writeInt(firstEpoch.epoch());
+  }
+
+  /** Like the other overload, for a batch without an attempt in an earlier epoch. */
+  public static void writeBatchHeader(
       ByteBuf target, long rangeId, int epoch, int unknownCount, int mutationCount) {
-    target.writeLong(rangeId).writeInt(epoch).writeInt(unknownCount).writeInt(mutationCount);
+    RangeEpoch rangeEpoch = new RangeEpoch(rangeId, epoch);
+    writeBatchHeader(target, rangeEpoch, rangeEpoch, unknownCount, mutationCount);
   }
 
   private static void checkFraming(ByteBuf body) throws IOException {

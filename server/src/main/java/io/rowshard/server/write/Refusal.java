@@ -14,6 +14,10 @@ public record Refusal(
     WriteOutcome outcome, String reason, boolean appliesToBatch, boolean needsBarrier) {
   static final Refusal WRONG_OWNER = new Refusal(WriteOutcome.WRONG_OWNER, "", true, false);
 
+  static Refusal precedesLoss(long openAgeNanos) {
+    return new Refusal(WriteOutcome.PRECEDES_LOSS, Long.toString(openAgeNanos), true, false);
+  }
+
   static Refusal retryLater(String reason) {
     return new Refusal(WriteOutcome.RETRY, reason, true, false);
   }

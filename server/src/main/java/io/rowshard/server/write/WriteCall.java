@@ -120,7 +120,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
     for (; batch.getRemainingBytes() > 0; batch.advance()) {
       outcome.writeEntry(response, batch.peek(view).getSequence(), payload);
       factory.metrics.refusedRows.increment();
-      if (outcome != WriteOutcome.DENIED) {
+      if (outcome != WriteOutcome.DENIED && outcome != WriteOutcome.PRECEDES_LOSS) {
         payload = NO_PAYLOAD;
       } else if (!refusal.appliesToBatch()) {
         outcome = WriteOutcome.RETRY;

@@ -1,16 +1,24 @@
 package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.OpenBugSteps.listRunFileIds;
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createIncrement;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import com.google.common.primitives.Bytes;
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
+import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
+import io.rowshard.client.WriteStatus;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -30,9 +38,6 @@ final class AcceptedLossScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An accepted loss drops idempotency keys whose increments survive",
-      withExceptions = MultipleFailuresError.class)
   void replayDoesNotCountTwice() {
     Increment increment =
         createIncrement(1)
@@ -47,9 +52,6 @@ final class AcceptedLossScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An accepted loss drops session marks whose increments survive",
-      withExceptions = MultipleFailuresError.class)
   void retryDoesNotCountTwice() {
     scenario.blockReplies();
     CompletableFuture<WriteResult> write = scenario.client.write(createIncrement(1));
@@ -63,6 +65,119 @@ final class AcceptedLossScenarioTest {
     assertSoftly(softly -> softly.assertThat(scenario.readRow().getLong("count")).isEqualTo(11));
   }
 
+  @Test
+  void retryIsUnknownAndLaterWritesOfItsClientAreSaved() {
+    scenario.save(createIncrement(0));
+    scenario.blockReplies();
+    CompletableFuture<WriteResult> retried = scenario.client.write(createIncrement(1));
+    simulation.runFor(Duration.ofMillis(200));
+    loseRunBeforeIncrement(10);
+    simulation.await(scenario.startSplit());
+    CompletableFuture<WriteResult> later = scenario.client.write(createIncrement(100));
+
+    scenario.dropRepliesAndHeal();
+
+    assertThat(scenario.awaitFailure(retried).getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    simulation.await(later);
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(111);
+  }
+
+  @Test
+  void resolveDoesNotDenyAWriteWhoseOutcomeIsLost() {
+    scenario.blockReplies();
+    WriteException failure = scenario.awaitFailure(scenario.client.write(createIncrement(1)));
+    loseRunBeforeIncrement(10);
+    scenario.dropRepliesAndHeal();
+
+    assertThat(simulation.await(scenario.client.resolve(failure))).isEqualTo(WriteStatus.UNKNOWN);
+  }
+
+  @Test
+  void restoredTableRefusesLostEventTimesAndAcceptsLaterOnes() {
+    long eventMillis = scenario.observerProcess.getWallClockMillis() + 60_000;
+    scenario.save(createKeyedIncrement(TABLE, eventMillis));
+    loseRunBeforeIncrement(10);
+    simulation.await(scenario.startSplit());
+    simulation.await(scenario.getAdmin().createSnapshot("first", List.of(TABLE)));
+    simulation.await(scenario.getAdmin().restoreSnapshot("first", TABLE, "copy"));
+
+    for (String table : List.of(TABLE, "copy")) {
+      assertKeyExpired(createKeyedIncrement(table, eventMillis));
+      assertThat(scenario.save(createKeyedIncrement(table, eventMillis + 1)).getLong("count"))
+          .isEqualTo(12);
+    }
+  }
+
+  @Test
+  void lostSegmentCountsNeitherARetryNorAReplayTwice() {
+    scenario.blockReplies();
+    Increment increment =
+        createIncrement(1)
+            .idempotencyKey(toBytes("<lost>"), scenario.observerProcess.getWallClockMillis());
+    CompletableFuture<WriteResult> write = scenario.client.write(increment);
+    simulation.runFor(Duration.ofMillis(200));
+    List<Node> holders =
+        scenario.cluster.getServers().stream()
+            .filter(server -> !listFilesWithLostKey(server).isEmpty())
+            .toList();
+    for (int index = 0; index < 20; index++) { // 16 groups fill a segment.
+      simulation.await(scenario.observer.write(Scenario.createPut("later")));
+    }
+    simulation.await(scenario.observer.write(createIncrement(10)));
+    simulation.runFor(Duration.ofSeconds(2));
+    scenario.cluster.getServers().forEach(Node::kill);
+    for (Node server : scenario.cluster.getServers()) {
+      listFilesWithLostKey(server).forEach(server.getMachine().getDisk()::deleteFile);
+      server.start();
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.await(
+        scenario
+            .getAdmin()
+            .declareReplicasLost(
+                holders.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new)));
+    acceptLoss(11);
+
+    scenario.dropRepliesAndHeal();
+
+    assertThat(scenario.awaitFailure(write).getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    assertKeyExpired(increment);
+    assertThat(scenario.save(createIncrement(100)).getLong("count")).isEqualTo(111);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without an event time, a lost idempotency key is indistinguishable from a new one",
+      withExceptions = MultipleFailuresError.class)
+  void replayWithoutEventTimeDoesNotCountTwice() {
+    Increment increment = createIncrement(1).idempotencyKey(toBytes("event"));
+    scenario.save(increment);
+    loseRunBeforeIncrement(10);
+
+    CompletableFuture<WriteResult> replay = scenario.client.write(increment);
+    simulation.runUntil(replay::isDone); // A refusal is permitted.
+
+    assertSoftly(softly -> softly.assertThat(scenario.readRow().getLong("count")).isEqualTo(11));
+  }
+
+  private static List<String> listFilesWithLostKey(Node server) {
+    SimulatedDisk disk = server.getMachine().getDisk();
+    return ReplicaFiles.listFileNames(server.getMachine()).stream()
+        .filter(name -> Bytes.indexOf(disk.readFile(name), toBytes("<lost>")) >= 0)
+        .toList();
+  }
+
+  private static Increment createKeyedIncrement(String table, long eventMillis) {
+    return new Increment(table, KEY)
+        .add("count", 1)
+        .idempotencyKey(toBytes("event-" + eventMillis), eventMillis);
+  }
+
+  private void assertKeyExpired(Increment increment) {
+    assertThat(scenario.awaitFailure(scenario.client.write(increment)).getCode())
+        .isEqualTo(ErrorCode.KEY_EXPIRED);
+  }
+
   /** Flushes a count of 1, logs an increment by {@code delta}, and accepts the loss of the run. */
   private void loseRunBeforeIncrement(long delta) {
     scenario.flushTable();
@@ -71,10 +186,14 @@ final class AcceptedLossScenarioTest {
     owner.kill();
     steps.deleteReplicas(listRunFileIds(scenario.getRange()));
     owner.start();
+    acceptLoss(1 + delta);
+  }
+
+  private void acceptLoss(long expectedCount) {
     simulation.runFor(Duration.ofSeconds(5));
     LossReport report = simulation.await(scenario.getAdmin().findDataLoss());
     assertThat(report.getRangeCount()).isOne();
     simulation.await(scenario.getAdmin().acceptDataLoss(report));
-    assertThat(scenario.readRow().getLong("count")).isEqualTo(1 + delta);
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(expectedCount);
   }
 }

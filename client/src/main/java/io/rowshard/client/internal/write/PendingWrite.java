@@ -11,6 +11,7 @@ import io.rowshard.client.internal.read.RowDecoder;
 import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.client.RangeEpoch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ public final class PendingWrite extends Completion<WriteResult> {
 
   /** The attempts that may have reached a memtable, or still may. */
   int unansweredCount;
+
+  /** The epoch of the first unanswered attempt; for a resolve, its target's. Null until sent. */
+  @Nullable RangeEpoch firstEpoch;
 
   /** Neighbors among all pending writes, in sequence order. */
   @Nullable PendingWrite previous;

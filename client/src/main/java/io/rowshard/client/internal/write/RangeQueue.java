@@ -2,6 +2,7 @@ package io.rowshard.client.internal.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.protocol.client.RangeEpoch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.Collection;
@@ -28,12 +29,16 @@ final class RangeQueue {
   final int tableId;
   final long rangeId;
   final int epoch;
+  final RangeEpoch rangeEpoch;
   final ServerQueue server;
 
   State state = State.IDLE;
 
   /** The number of this queue's writes in the one request that holds it. */
   int sentCount;
+
+  /** The lowest {@link PendingWrite#firstEpoch} of those writes. */
+  RangeEpoch sentFirstEpoch;
 
   long progressNanos = Long.MIN_VALUE;
   @Nullable String lastRefusal;
@@ -63,6 +68,8 @@ final class RangeQueue {
     this.tableId = tableId;
     this.rangeId = rangeId;
     this.epoch = epoch;
+    rangeEpoch = new RangeEpoch(rangeId, epoch);
+    sentFirstEpoch = rangeEpoch;
     this.server = server;
     this.releaseListener = releaseListener;
   }

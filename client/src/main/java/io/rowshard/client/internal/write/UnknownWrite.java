@@ -1,7 +1,10 @@
 package io.rowshard.client.internal.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rowshard.client.WriteStatus;
 import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.RangeEpoch;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ public final class UnknownWrite {
   final long enqueueNanos;
   final long deadlineMillis;
   final long expiryNanos;
+  final RangeEpoch firstEpoch;
 
   /**
    * The queue that lists this write. Once it is null, the server may have discarded the outcome,
@@ -39,5 +43,6 @@ public final class UnknownWrite {
     this.enqueueNanos = write.enqueueNanos;
     this.deadlineMillis = write.deadlineMillis;
     this.expiryNanos = expiryNanos;
+    this.firstEpoch = requireNonNull(write.firstEpoch);
   }
 }

@@ -1,5 +1,8 @@
 package io.rowshard.client.internal.write;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.routing.ClusterClock;
@@ -62,6 +65,7 @@ final class WriteCall {
   void addPrefix(RangeQueue queue, long limitBytes, ClientContext context, ClusterClock clock) {
     ranges.add(queue);
     queue.sentCount = 0;
+    queue.sentFirstEpoch = queue.rangeEpoch;
     int listBytes = queue.getUnknownWrites().size() * Long.BYTES;
     unknownListBytes += listBytes;
     sizeBytes += WriteRequest.BATCH_HEADER_BYTES + listBytes;
@@ -90,6 +94,12 @@ final class WriteCall {
       }
       // The fixed deadlines of two ranges that have merged may be out of order.
       predecessorMillis = Math.max(predecessorMillis, write.deadlineMillis);
+      if (write.unansweredCount == 0) {
+        write.firstEpoch =
+            write.resolveTarget == null ? queue.rangeEpoch : write.resolveTarget.firstEpoch;
+      }
+      queue.sentFirstEpoch =
+          Comparators.min(queue.sentFirstEpoch, requireNonNull(write.firstEpoch));
       writes.add(write);
       queue.sentCount++;
       sizeBytes += write.getEncoding().length;
@@ -123,7 +133,7 @@ final class WriteCall {
       for (RangeQueue queue : call.ranges) {
         Collection<UnknownWrite> unknownWrites = queue.getUnknownWrites();
         WriteRequest.writeBatchHeader(
-            target, queue.rangeId, queue.epoch, unknownWrites.size(), queue.sentCount);
+            target, queue.rangeEpoch, queue.sentFirstEpoch, unknownWrites.size(), queue.sentCount);
         for (UnknownWrite unknown : unknownWrites) {
           target.writeLong(unknown.sequence);
         }

@@ -1,0 +1,25 @@
+package io.rowshard.protocol.cluster;
+
+import com.google.common.collect.Comparators;
+import io.rowshard.protocol.client.RangeEpoch;
+import io.rowshard.protocol.proto.LossBound;
+
+/** Operations on the bound of a range's accepted losses. */
+public final class LossBounds {
+  private LossBounds() {}
+
+  /** Returns the last assignment whose session marks and outcomes may be lost. */
+  public static RangeEpoch getLastEpoch(LossBound bound) {
+    return new RangeEpoch(bound.getRangeId(), bound.getEpoch());
+  }
+
+  /** Returns the lowest bound that covers both. */
+  public static LossBound mergeBounds(LossBound first, LossBound second) {
+    RangeEpoch lastEpoch = Comparators.max(getLastEpoch(first), getLastEpoch(second));
+    return LossBound.newBuilder()
+        .setRangeId(lastEpoch.rangeId())
+        .setEpoch(lastEpoch.epoch())
+        .setEventTimeMillis(Math.max(first.getEventTimeMillis(), second.getEventTimeMillis()))
+        .build();
+  }
+}
