@@ -11,6 +11,7 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Function;
 
 /**
@@ -41,6 +42,12 @@ public final class ServerRangeBudget {
 
   /** Unlimited while no server reports its memory. */
   private double capacityBytes = Double.POSITIVE_INFINITY;
+
+  /**
+   * Range counts are balanced, so the server with the least memory limits new ranges. It must not
+   * stop the writes of a cluster that it joins, so {@link #capacityBytes} uses the mean instead.
+   */
+  private long admittedBytes = Long.MAX_VALUE;
 
   private long usedBytes;
   private long tableRangeCount;
@@ -81,7 +88,6 @@ public final class ServerRangeBudget {
     }
   }
 
-  /** Range counts are balanced, so the server with the least memory limits all. */
   void setServers(Collection<ServerInfo> servers) {
     // A server that is drained for maintenance uses the reserve, like one that has failed.
     List<ServerInfo> members =
@@ -101,12 +107,13 @@ public final class ServerRangeBudget {
             countLargestDomain(members, ServerInfo::getRack),
             countLargestDomain(members, ServerInfo::getMachine));
     long survivorCount = Math.min(liveOwners.size(), members.size() - reserveCount);
-    capacityBytes =
+    LongSummaryStatistics capacities =
         liveOwners.stream()
-            .mapToDouble(server -> (double) survivorCount * server.getRangeMemoryBytes())
+            .mapToLong(server -> survivorCount * server.getRangeMemoryBytes())
             .filter(byteCount -> byteCount > 0)
-            .min()
-            .orElse(Double.POSITIVE_INFINITY);
+            .summaryStatistics();
+    admittedBytes = capacities.getMin();
+    capacityBytes = capacities.getCount() == 0 ? Double.POSITIVE_INFINITY : capacities.getAverage();
   }
 
   /** Returns the size of the largest failure domain, or 0 if no other one could take its ranges. */
@@ -133,13 +140,13 @@ public final class ServerRangeBudget {
 
   /** Fails unless ranges with an estimate of {@code addedBytes} fit. */
   public void checkCapacity(long addedBytes) throws RpcException {
-    if (usedBytes + addedBytes > capacityBytes) {
+    if (usedBytes + addedBytes > admittedBytes) {
       throw new RpcException(
           Code.RESOURCE_EXHAUSTED,
           ("the ranges of all tables and snapshots would need %d bytes of server memory, but %d"
                   + " are available after a failover; delete a snapshot or table, add servers,"
                   + " or raise the setting 'memory' on all servers")
-              .formatted(usedBytes + addedBytes, (long) capacityBytes));
+              .formatted(usedBytes + addedBytes, admittedBytes));
     }
   }
 }

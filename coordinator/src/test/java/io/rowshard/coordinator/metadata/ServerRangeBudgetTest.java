@@ -41,13 +41,15 @@ final class ServerRangeBudgetTest {
   }
 
   @Test
-  void leastReportedMemoryApplies() {
+  void smallestServerLimitsOnlyNewRanges() {
     List<ServerInfo> servers = createServers(3, 3, 1);
     servers.set(0, servers.get(0).toBuilder().clearRangeMemoryBytes().build());
     servers.set(1, servers.get(1).toBuilder().setRangeMemoryBytes(1000).build());
     budget.setServers(servers);
 
     assertFreeBytes(2000);
+    budget.countRange(createRange(100), /* isInSnapshot= */ false, 1);
+    assertThat(budget.getPressure()).isEqualTo(MetadataPressure.NO_PRESSURE);
   }
 
   @Test
