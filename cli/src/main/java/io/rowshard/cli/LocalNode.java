@@ -159,6 +159,8 @@ public final class LocalNode {
         }
         ProcessBuilder builder = new ProcessBuilder(createCommand());
         builder.command().addAll(flags);
+        // As in bin/rowshard, so that glibc returns freed large buffers to the kernel.
+        builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", "1048576");
         builder.environment().putAll(environment);
         Process process =
             builder

@@ -50,6 +50,11 @@ final class LauncherCacheTest {
   }
 
   @Test
+  void nodeReturnsFreedLargeBuffersToTheKernel() throws Exception {
+    assertThat(startServer()).contains("mmap_threshold=1048576");
+  }
+
+  @Test
   void optionsFollowAWrapperScriptToAnotherJdk() throws Exception {
     writeScript(directory.resolve("wrapper/bin/java"), "exec \"$SELECTED_JDK/bin/java\" \"$@\"");
     environment.put("JAVA_HOME", directory.resolve("wrapper").toString());
@@ -180,7 +185,7 @@ final class LauncherCacheTest {
         case "$JAVA_TOOL_OPTIONS" in *-javaagent*) echo "agent started" ;; esac
         case "$*" in
           *--print-java-options) echo deriving >&2; echo -Djdk=%s ;;
-          *) echo "$@" ;;
+          *) echo "$@" "mmap_threshold=$MALLOC_MMAP_THRESHOLD_" ;;
         esac
         """
             .formatted(version));
