@@ -1,13 +1,18 @@
-# Appends to rows of 16 MB and a failover exhaust a small heap
+# Appends to rows of 16 MB and a failover exhausted a small heap
 
 **Found by:** a model-run test of the storage fixes, with `memory=256MiB`. 32 clients each appended to and read a row of 16 MB, while owners were killed.
 
-**Symptom:** In three of three runs, a surviving server exited with `OutOfMemoryError`. No data was lost. Runs with at most 12 clients, one without a kill, and a
-shorter one with `memory=1024MiB` passed.
+**Symptom:** In every run, a surviving server exited with `OutOfMemoryError`. No data was lost.
 
-**Cause:** Inferred, without a heap dump. An item that exceeds its pool runs alone only within that pool (`ReadQueue.grantMemory`). A flush, a merge, a load, a read
-and a replay can each hold copies of a large cell at once, in a heap of 192 MiB.
+**Cause:** Three heap dumps each had 130 to 140 MB of copies of large cells, in a heap of 192 MiB. An item that exceeded its pool ran alone only within that pool, so a
+read, a flush and a merge held their copies at once. `MutationEvaluator` also kept 36 MB of its last mutation.
 
-**Open:** It was found too late for a safe fix. One server-wide permit for such items would bound them, but a replay's flush must inherit it, or it deadlocks.
+**Fix:** Reads, flushes and merges reserve their excess in one shared overflow queue (`ReadQueue.Reservation.awaitExcess`). Its holder waits only for I/O or its client,
+and yields between two steps after 2 s. The evaluator drops its copies after each mutation.
 
-**Test:** `OversizedItemMemoryTest` is expected to fail: a read and a flush of 10 MB cells exceed two pools at once. It counts reservations, and exhausts no heap.
+**Cost:** On a small server, such rows wait for each other. In one run with `memory=480MiB`, 2 of 331 reads timed out, and none before the fix.
+
+**Remaining risk:** A load and a replay each still exceed their pool by one row, outside the overflow. Both can wait for a flush, so they would deadlock in it. By
+arithmetic, the simultaneous peaks of both, of a compound mutation and of the overflow exceed the least heap.
+
+**Test:** `OversizedItemMemoryTest`.

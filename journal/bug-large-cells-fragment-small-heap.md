@@ -13,4 +13,4 @@ With G1, it also passed at a heap of 256 MiB.
 
 **Test.** `NodeConfigTest.smallServerGetsACollectorThatCompactsLargeArrays`.
 
-**Remaining risk.** Writes, flushes, merges, replays and reads may each exceed their pool by one large item. By arithmetic, all five at once exceed the least heap.
+Concurrent large rows [exhausted that heap](bug-large-appends-exhaust-heap.md) in a later test.

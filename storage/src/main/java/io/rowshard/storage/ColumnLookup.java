@@ -147,7 +147,7 @@ final class ColumnLookup {
   /**
    * Keeps the objects, which each garbage collection would copy if wide mutations replaced them.
    */
-  private void resetColumns() {
+  void resetColumns() {
     mutationCopy.clear().slice(0, view);
     operands.clear();
     unresolvedCount = 0;

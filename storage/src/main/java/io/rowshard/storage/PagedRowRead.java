@@ -174,6 +174,10 @@ final class PagedRowRead {
 
   private void mergeCells() {
     cancelTimer();
+    loop.observe(reservation.awaitExcess(), granted -> submitMerge(), this::fail);
+  }
+
+  private void submitMerge() {
     int pageBytes = pageIndex == 0 ? firstPageBytes : laterPageBytes;
     loop.observe(
         loop.submit(EventLoop.Pool.READ, () -> mergePage(pageBytes)),
@@ -214,6 +218,7 @@ final class PagedRowRead {
     if (queue.getWaitingCount() > 0 || loop.getMonotonicNanos() >= deadlineNanos) {
       end();
     } else {
+      reservation.yieldExcessIfDue();
       timer = loop.schedule(IDLE_CHECK_INTERVAL_NANOS, () -> checkIdleRead(deadlineNanos));
     }
   }

@@ -243,6 +243,14 @@ final class RunWriteJob {
     if (largeRow == null) {
       releaseRowMemory();
     }
+    if (rowMemory == null) {
+      submitMerge();
+    } else {
+      continueWith(rowMemory.awaitExcess(), granted -> submitMerge());
+    }
+  }
+
+  private void submitMerge() {
     continueWith(
         loop.submit(isFlush ? EventLoop.Pool.FLUSH : EventLoop.Pool.COMPACTION, this::mergeEntries),
         this::performIo);

@@ -99,6 +99,14 @@ public record StorageConfig(
     return cacheBytes / 8;
   }
 
+  /**
+   * Returns the heap by which the reads, flushes and merges of large rows may together exceed their
+   * pools. With the default pages, that is at least what one flush of the largest cell needs.
+   */
+  long getOverflowBytes() {
+    return Math.max(cacheBytes, 32L * rowPageBytes);
+  }
+
   public int getMergedBlockBytes() {
     return 4 * blockBytes;
   }

@@ -2,14 +2,16 @@ package io.rowshard.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.EntryCursor;
 import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pools are those of a server with {@code memory=256MiB}, and each cell exceeds them. */
 class OversizedItemMemoryTest {
@@ -17,9 +19,6 @@ class OversizedItemMemoryTest {
       new StoreFixture(1, StorageConfig.forMemory((256 << 20) / 12));
 
   @Test
-  @ExpectedToFail(
-      value = "An item that exceeds its pool runs alone only within that pool",
-      withExceptions = AssertionError.class)
   void atMostOnePoolExceedsItsCapacity() {
     byte[] value = new byte[10_000_000];
     new Random(1).nextBytes(value);
@@ -41,6 +40,38 @@ class OversizedItemMemoryTest {
     operations.join();
 
     assertThat(exceededPoolCounts.getMax()).as("pools above their capacity at once").isEqualTo(1);
+  }
+
+  @Test
+  void flushProceedsWhileAClientDelaysItsNextPage() {
+    String value = "v".repeat(8_000_000);
+    fixture.apply(TestMutation.put("row", "a", value));
+    fixture.apply(TestMutation.put("row", "b", value));
+    StoreFixture.Columns firstPage =
+        fixture.simulation.await(fixture.getPageAsync(StoreFixture.CALLER, "row", 0, 0));
+
+    CompletableFuture<Void> flush = fixture.store.flush(new byte[0]);
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(flush).isNotDone();
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(flush).isCompleted();
+    assertThat(fixture.simulation.await(fixture.readRemainingPages("row", firstPage)).keySet())
+        .containsExactly("a", "b");
+  }
+
+  @Test
+  void evaluatorRetainsNoCopyOfTheLastMutation() {
+    fixture.apply(TestMutation.put("row", "c", "v".repeat(2_000_000)));
+    fixture.flush();
+
+    fixture.apply(TestMutation.append("row", "c", "suffix"));
+
+    Object evaluator = readField(fixture.engine, "evaluator");
+    Object record = readField(evaluator, "record");
+    assertThat(((ColumnLookup) readField(evaluator, "row")).sumValueBytes()).isZero();
+    assertThat(((ByteBuilder) readField(record, "bytes")).getArray().length).isZero();
+    assertThat(((EntryCursor) readField(record, "entries")).getValue().getArray().length).isZero();
   }
 
   private long countExceededPools() {

@@ -34,6 +34,12 @@ public final class EntryCursor {
     return this;
   }
 
+  /** Drops the references to the array. */
+  public void clear() {
+    wrap(Bytes.EMPTY, 0, 0);
+    value.wrap(key.wrap(Bytes.EMPTY, 0, 0));
+  }
+
   /** Advances to the next entry, whose framing must be valid, and returns false at the end. */
   public boolean next() {
     if (nextOffset == endOffset) {
