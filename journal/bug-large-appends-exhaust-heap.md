@@ -10,7 +10,7 @@ read, a flush and a merge held their copies at once. `MutationEvaluator` also ke
 **Fix:** Reads, flushes and merges reserve their excess in one shared overflow queue (`ReadQueue.Reservation.awaitExcess`). Its holder waits only for I/O or its client,
 and yields between two steps after 2 s. The evaluator drops its copies after each mutation.
 
-**Cost:** On a small server, such rows wait for each other. In one run with `memory=480MiB`, 2 of 331 reads timed out, and none before the fix.
+**Cost:** On a small server, such rows wait for each other. In two of four runs on a busy machine, 2 and 4 of about 600 reads timed out. None did in two runs before the fix.
 
 **Remaining risk:** A load and a replay each still exceed their pool by one row, outside the overflow. Both can wait for a flush, so they would deadlock in it. By
 arithmetic, the simultaneous peaks of both, of a compound mutation and of the overflow exceed the least heap.

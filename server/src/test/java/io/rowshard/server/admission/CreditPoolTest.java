@@ -63,6 +63,15 @@ final class CreditPoolTest {
   }
 
   @Test
+  void creditCountsAWholeLargeRow() {
+    LongStream.range(0, 120).forEach(index -> addWaiter(4 << 20, 10_000_000, index));
+
+    runSteps();
+
+    assertThat(grants).extracting(Grant::byteCount).containsExactly(10_000_000);
+  }
+
+  @Test
   void fewBulkClientsLeaveAWindowToOthers() {
     LongStream.range(0, 8).forEach(index -> addWaiter(4 << 20, index));
 
@@ -125,10 +134,16 @@ final class CreditPoolTest {
 
   @CanIgnoreReturnValue
   private CreditPool.Waiter addWaiter(int requestedBytes, long oldestRowNanos) {
+    return addWaiter(requestedBytes, /* minBytes= */ 1, oldestRowNanos);
+  }
+
+  @CanIgnoreReturnValue
+  private CreditPool.Waiter addWaiter(int requestedBytes, int minBytes, long oldestRowNanos) {
     ClientAccount client = new ClientAccount(new FakePeer(), MemoryBudget.divide(1 << 30));
     return pool.addWaiter(
         client,
         requestedBytes,
+        minBytes,
         oldestRowNanos,
         byteCount -> grants.add(new Grant(client, oldestRowNanos, byteCount)));
   }
