@@ -10,6 +10,7 @@ import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteBatch;
+import io.rowshard.protocol.client.WriteRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -98,8 +99,8 @@ record TestMutation(
   }
 
   static WriteBatch createBatch(List<MutationView> mutations) {
-    ByteBuf batch =
-        Unpooled.buffer().writeLong(1).writeInt(1).writeInt(0).writeInt(mutations.size());
+    ByteBuf batch = Unpooled.buffer();
+    WriteRequest.writeBatchHeader(batch, 1, 1, 0, mutations.size());
     mutations.forEach(mutation -> batch.writeBytes(mutation.getBuffer(), 0, mutation.getLength()));
     return new WriteBatch(batch);
   }
