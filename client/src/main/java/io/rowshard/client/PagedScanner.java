@@ -3,6 +3,7 @@ package io.rowshard.client;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.read.ScannedRows;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -24,6 +25,10 @@ final class PagedScanner implements RowScanner {
   private final ReadOptions options;
   private final PageSizer pageSizer;
   private long remainingRowCount;
+
+  /** Where the next page starts, or null after the last one. */
+  private byte @Nullable [] pageKey;
+
   private @Nullable CompletableFuture<RowPage> nextPage;
   private Iterator<Row> rows = Collections.emptyIterator();
   private boolean isIterated;
@@ -42,7 +47,7 @@ final class PagedScanner implements RowScanner {
     this.endKey = endKey.clone();
     this.options = options;
     remainingRowCount = options.getRowLimit();
-    requestPage(options.isReversed() ? endKey : startKey);
+    prefetchPage(options.isReversed() ? this.endKey : this.startKey);
   }
 
   @Override
@@ -52,11 +57,11 @@ final class PagedScanner implements RowScanner {
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
-        while (!rows.hasNext() && nextPage != null) {
-          RowPage page = Blocking.await(nextPage);
-          remainingRowCount -= page.rows().size();
+        while (!rows.hasNext() && pageKey != null) {
+          RowPage page = awaitPage(pageKey);
           rows = page.rows().iterator();
-          requestPage(page.nextStartKey());
+          remainingRowCount -= page.rows().size();
+          prefetchPage(page.nextStartKey());
         }
         return rows.hasNext();
       }
@@ -73,25 +78,60 @@ final class PagedScanner implements RowScanner {
 
   @Override
   public void close() {
+    pageKey = null;
     nextPage = null;
     rows = Collections.emptyIterator();
   }
 
-  private void requestPage(byte @Nullable [] nextKey) {
+  private void prefetchPage(byte @Nullable [] nextKey) {
     nextPage = null;
-    if (nextKey != null && remainingRowCount > 0) {
-      int pageBytes = pageSizer.getPageBytes();
-      long startNanos = System.nanoTime();
-      nextPage =
-          core.scanPageOnLoop(
-                  table,
-                  options.isReversed() ? startKey : nextKey,
-                  options.isReversed() ? nextKey : endKey,
-                  options.withRowLimit(remainingRowCount),
-                  pageBytes,
-                  pageBytes < LONG_SCAN_PAGE_BYTES ? 0 : scanId)
-              .whenComplete(
-                  (page, failure) -> pageSizer.recordPage(System.nanoTime() - startNanos));
+    pageKey = remainingRowCount > 0 ? nextKey : null;
+    if (pageKey != null) {
+      nextPage = requestPage(pageKey, core.getNowNanos());
     }
+  }
+
+  /** Waits for one delivery timeout from now, however long ago the page was prefetched. */
+  private RowPage awaitPage(byte[] key) {
+    long startNanos = core.getNowNanos();
+    RowshardException timeout = null;
+    if (nextPage != null) {
+      boolean wasPending = !nextPage.isDone();
+      try {
+        return Blocking.await(nextPage);
+      } catch (RowshardException e) {
+        if (e.getCode() != ErrorCode.TIMEOUT) {
+          throw e;
+        }
+        timeout = wasPending ? e : null;
+      }
+    }
+    nextPage = requestPage(key, startNanos);
+    try {
+      return Blocking.await(nextPage);
+    } catch (RowshardException e) {
+      // The second request may have been too short to learn the cause.
+      throw timeout != null && e.getCode() == ErrorCode.TIMEOUT ? timeout : e;
+    }
+  }
+
+  private CompletableFuture<RowPage> requestPage(byte[] key, long timeoutStartNanos) {
+    int pageBytes = pageSizer.getPageBytes();
+    long startNanos = core.getNowNanos();
+    return core.scanPageOnLoop(
+            table,
+            options.isReversed() ? startKey : key,
+            options.isReversed() ? key : endKey,
+            options.withRowLimit(remainingRowCount),
+            pageBytes,
+            pageBytes < LONG_SCAN_PAGE_BYTES ? 0 : scanId,
+            timeoutStartNanos)
+        .whenComplete(
+            (page, failure) ->
+                pageSizer.recordPage(getSizeBytes(page), core.getNowNanos() - startNanos));
+  }
+
+  private static int getSizeBytes(@Nullable RowPage page) {
+    return page != null && page.rows() instanceof ScannedRows scanned ? scanned.getSizeBytes() : 0;
   }
 }

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A server of a {@link FakeCluster} whose misbehavior a test scripts. */
@@ -76,6 +77,11 @@ final class FakeServer {
 
   /** Whether write requests are discarded before they are applied. */
   boolean dropsRequests;
+
+  /** Scan requests that fail this test get no response. */
+  volatile Predicate<ScanRequest> scanFilter = request -> true;
+
+  int maxScanByteLimit;
 
   /** Rewrites the entries of each write response; a null result drops the response. */
   UnaryOperator<List<Answer>> replyFilter = UnaryOperator.identity();
@@ -272,6 +278,10 @@ final class FakeServer {
   }
 
   private void handleScan(ScanRequest request, Responder<ByteBuf> responder) {
+    maxScanByteLimit = Math.max(maxScanByteLimit, request.getByteLimit());
+    if (!scanFilter.test(request)) {
+      return;
+    }
     if (!checkOwner(request.getRangeId(), request.getEpoch(), responder)) {
       return;
     }

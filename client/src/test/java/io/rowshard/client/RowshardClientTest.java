@@ -104,6 +104,41 @@ class RowshardClientTest {
   }
 
   @Test
+  void scannerContinuesAfterItsPrefetchHasTimedOut() {
+    try (RowshardClient writer = RowshardClient.connect(config.build())) {
+      List.of("a", "b", "c").forEach(key -> writer.write(createIncrement(key)).join());
+    }
+    FakeServer server = cluster.servers.get(0);
+    server.scanFilter = request -> request.getStartKey().isEmpty();
+    try (RowshardClient client =
+        RowshardClient.connect(config.deliveryTimeout(ofSeconds(4)).build())) {
+      var rows = client.scan("t", new byte[0], new byte[0]).iterator();
+      assertThat(rows.next().getKey()).isEqualTo(encode("a"));
+      assertThatThrownBy(() -> client.scan("t", encode("b"), new byte[0]).iterator().next())
+          .hasMessageContaining("exceeded delivery_timeout_ms");
+      server.scanFilter = request -> true;
+
+      assertThat(rows).toIterable().map(Row::getKey).containsExactly(encode("b"), encode("c"));
+    }
+  }
+
+  @Test
+  void onlyFullPagesRaiseTheByteLimitOfAScan() throws IOException {
+    FakeServer server = cluster.servers.get(0);
+    ReadOptions options = ReadOptions.DEFAULT.withoutRowsWhere(Condition.isPresent("absent"));
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      client.scan("t", new byte[0], new byte[0]).forEach(row -> {});
+      assertThat(runtime.call(() -> server.maxScanByteLimit)).isEqualTo(128 << 10);
+
+      for (int i = 0; i < 20; i++) {
+        client.write(new Put("t", encode("c" + i)).add("c", new byte[10_000])).join();
+      }
+      client.scan("t", new byte[0], new byte[0], options).forEach(row -> {});
+      assertThat(runtime.call(() -> server.maxScanByteLimit)).isEqualTo(256 << 10);
+    }
+  }
+
+  @Test
   void applicationThatFillsItsHeapLosesNoWrite(@TempDir Path directory) throws Exception {
     Path output = directory.resolve("output");
     Process application =

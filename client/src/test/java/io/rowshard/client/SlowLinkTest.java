@@ -92,10 +92,36 @@ class SlowLinkTest {
     PageSizer sizer = new PageSizer(ofSeconds(30));
 
     for (int i = 0; i < 20; i++) {
-      sizer.recordPage(SECONDS.toNanos(sizer.getPageBytes()) / BYTES_PER_SECOND);
+      sizer.recordPage(
+          sizer.getPageBytes(), SECONDS.toNanos(sizer.getPageBytes()) / BYTES_PER_SECOND);
     }
 
     assertThat(sizer.getPageBytes() / BYTES_PER_SECOND).isBetween(7, 15);
+  }
+
+  @Test
+  void smallPagesDoNotRaiseTheLimit() {
+    PageSizer sizer = new PageSizer(ofSeconds(30));
+    int firstPageBytes = sizer.getPageBytes();
+
+    sizer.recordPage(0, 1);
+    sizer.recordPage(firstPageBytes / 4, 1);
+
+    assertThat(sizer.getPageBytes()).isEqualTo(firstPageBytes);
+  }
+
+  @Test
+  void pagesShrinkAfterASlowPageAndAfterATimeout() {
+    PageSizer sizer = new PageSizer(ofSeconds(30));
+    for (int i = 0; i < 20; i++) {
+      sizer.recordPage(Math.min(sizer.getPageBytes(), 4 << 20), 1);
+    }
+
+    sizer.recordPage(4 << 20, SECONDS.toNanos(20));
+    assertThat(sizer.getPageBytes()).isEqualTo(2 << 20);
+
+    sizer.recordPage(0, SECONDS.toNanos(30));
+    assertThat(sizer.getPageBytes()).isLessThan(BYTES_PER_SECOND);
   }
 
   /** The simulator delivers only whole frames, so this adds the events of a real transfer. */

@@ -35,7 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -223,18 +223,32 @@ public final class ClientCore {
   public CompletableFuture<RowPage> scanPage(
       String table, byte[] startKey, byte[] endKey, ReadOptions options) {
     return operations.submit(
-        prepareScan(table, startKey, endKey, options, Integer.MAX_VALUE, 0), dispatcher);
+        prepareScan(
+            table,
+            startKey,
+            endKey,
+            options,
+            Integer.MAX_VALUE,
+            0,
+            operations.computeDeadlineNanos()),
+        dispatcher);
   }
 
-  /** Like {@link #scanPage}, but completes on the loop. See {@link PageRequest}. */
+  /**
+   * Like {@link #scanPage}, but completes on the loop, and its timeout counts from {@code
+   * startNanos} of {@link #getNowNanos}. See {@link PageRequest}.
+   */
   public CompletableFuture<RowPage> scanPageOnLoop(
       String table,
       byte[] startKey,
       byte[] endKey,
       ReadOptions options,
       int byteLimit,
-      long scanId) {
-    return operations.submit(prepareScan(table, startKey, endKey, options, byteLimit, scanId));
+      long scanId,
+      long startNanos) {
+    long deadlineNanos = startNanos + context.deliveryTimeoutNanos();
+    return operations.submit(
+        prepareScan(table, startKey, endKey, options, byteLimit, scanId, deadlineNanos));
   }
 
   public CompletableFuture<WriteStatus> resolve(WriteException failure) {
@@ -356,23 +370,25 @@ public final class ClientCore {
   private Supplier<CompletableFuture<Optional<Row>>> prepareGet(
       String table, byte[] rowKey, ReadOptions options) {
     byte[] key = rowKey.clone();
+    long deadlineNanos = operations.computeDeadlineNanos();
     return prepareRead(
         "get",
         table,
         List.of(key),
         options,
-        (selection, deadlineNanos) -> reader.get(table, key, selection, deadlineNanos));
+        selection -> reader.get(table, key, selection, deadlineNanos));
   }
 
   private Supplier<CompletableFuture<List<Optional<Row>>>> prepareGetAll(
       String table, List<byte[]> rowKeys, ReadOptions options) {
     List<byte[]> keys = rowKeys.stream().map(byte[]::clone).toList();
+    long deadlineNanos = operations.computeDeadlineNanos();
     return prepareRead(
         "getAll",
         table,
         keys,
         options,
-        (selection, deadlineNanos) -> reader.getAll(table, keys, selection, deadlineNanos));
+        selection -> reader.getAll(table, keys, selection, deadlineNanos));
   }
 
   private Supplier<CompletableFuture<RowPage>> prepareScan(
@@ -381,7 +397,8 @@ public final class ClientCore {
       byte[] endKey,
       ReadOptions options,
       int byteLimit,
-      long scanId) {
+      long scanId,
+      long deadlineNanos) {
     byte[] start = startKey.clone();
     byte[] end = endKey.clone();
     int rowLimit = Ints.saturatedCast(options.getRowLimit());
@@ -394,7 +411,7 @@ public final class ClientCore {
         table,
         List.of(),
         options,
-        (selection, deadlineNanos) ->
+        selection ->
             reader.scanPage(
                 new PageRequest(
                     table,
@@ -415,7 +432,7 @@ public final class ClientCore {
       String table,
       List<byte[]> rowKeys,
       ReadOptions options,
-      BiFunction<CellSelection, Long, CompletableFuture<T>> read) {
+      Function<CellSelection, CompletableFuture<T>> read) {
     requireNonNull(table, "table");
     CellSelection selection;
     try {
@@ -427,7 +444,6 @@ public final class ClientCore {
           CompletableFuture.failedFuture(
               new RowshardException(ErrorCode.INVALID_ARGUMENT, message));
     }
-    long deadlineNanos = operations.computeDeadlineNanos();
-    return () -> read.apply(selection, deadlineNanos);
+    return () -> read.apply(selection);
   }
 }

@@ -43,7 +43,13 @@ final class LongScanScenarioTest {
   private RowPage readPage(byte[] startKey, int rowLimit, long scanId) {
     return scenario.simulation.await(
         scenario.client.scanPageOnLoop(
-            TABLE, startKey, new byte[0], ReadOptions.DEFAULT.withRowLimit(rowLimit), 1, scanId));
+            TABLE,
+            startKey,
+            new byte[0],
+            ReadOptions.DEFAULT.withRowLimit(rowLimit),
+            1,
+            scanId,
+            scenario.client.getNowNanos()));
   }
 
   private void assertSecondPage(int rowLimit, long scanId, String expectedValue) {

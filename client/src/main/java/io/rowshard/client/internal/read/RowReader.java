@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Gets and scan pages. Confined to the event loop. */
@@ -186,10 +187,14 @@ public final class RowReader {
             ? Arrays.compareUnsigned(nextKey, scan.startKey()) > 0
             : nextKey.length > 0 && Keys.isInRange(nextKey, nextKey, scan.endKey());
     RowExclusions exclusions = new RowExclusions(scan.exclusions());
-    List<Row> included =
-        exclusions.isEmpty()
-            ? rows
-            : rows.stream().filter(row -> !exclusions.excludesRow(row::getValue)).toList();
+    List<Row> included = rows;
+    if (!exclusions.isEmpty()) {
+      Predicate<Row> isIncluded = row -> !exclusions.excludesRow(row::getValue);
+      included =
+          rows instanceof ScannedRows scanned
+              ? scanned.filterRows(isIncluded)
+              : rows.stream().filter(isIncluded).toList();
+    }
     return new RowPage(included, hasMore ? nextKey : null);
   }
 }

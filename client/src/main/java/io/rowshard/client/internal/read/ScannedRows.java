@@ -9,13 +9,16 @@ import io.rowshard.protocol.client.ResponseCells;
 import io.rowshard.protocol.client.ScanPage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a {@link ScanPage}, each decoded when it is first read. Decoding thus runs on the
  * user's thread, while the server prepares the next page. Thread-safe.
  */
-final class ScannedRows extends AbstractList<Row> {
+public final class ScannedRows extends AbstractList<Row> {
   private final ByteBuf page;
   private final IntArrayList rowOffsets;
   private final @Nullable Row[] rows;
@@ -48,6 +51,26 @@ final class ScannedRows extends AbstractList<Row> {
     byte[] resumeKey = ByteBufUtil.getBytes(page.readSlice(page.readUnsignedShort()));
     body.skipBytes(page.readerIndex());
     return new RowPage(new ScannedRows(page, rowOffsets), resumeKey.length == 0 ? null : resumeKey);
+  }
+
+  /** Returns the size of the response. */
+  public int getSizeBytes() {
+    return page.capacity();
+  }
+
+  /** Returns the rows that meet {@code predicate}, with the same {@link #getSizeBytes}. */
+  ScannedRows filterRows(Predicate<Row> predicate) {
+    IntArrayList includedOffsets = new IntArrayList();
+    List<Row> includedRows = new ArrayList<>();
+    for (int i = 0; i < size(); i++) {
+      if (predicate.test(get(i))) {
+        includedOffsets.add(rowOffsets.getInt(i));
+        includedRows.add(get(i));
+      }
+    }
+    ScannedRows included = new ScannedRows(page, includedOffsets);
+    includedRows.toArray(included.rows);
+    return included;
   }
 
   @Override
