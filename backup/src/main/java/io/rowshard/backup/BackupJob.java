@@ -12,7 +12,6 @@ import io.rowshard.protocol.proto.SnapshotInfo;
 import io.rowshard.protocol.proto.UploadPartRequest;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
-import io.rowshard.runtime.EventLoop.Pool;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -85,11 +84,11 @@ public final class BackupJob extends TransferJob {
   }
 
   private CompletableFuture<BackupManifest> storeSnapshot(BackupManifest manifest) {
-    return loop.submit(Pool.BACKUP, () -> prepareLocation(manifest))
+    return accessLocation(() -> prepareLocation(manifest))
         .thenCompose(
             parts ->
                 listUsableServers().thenCompose(servers -> uploadParts(manifest, parts, servers)))
-        .thenCompose(unused -> loop.submit(Pool.BACKUP, () -> completeBackup(manifest)));
+        .thenCompose(unused -> accessLocation(() -> completeBackup(manifest)));
   }
 
   private Collection<Part> prepareLocation(BackupManifest manifest) throws IOException {

@@ -8,6 +8,7 @@ import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.proto.BackupManifest;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -93,6 +95,27 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
                 reportError -> result.completeExceptionally(failure));
           }
         });
+  }
+
+  /** Runs {@code task} on a background thread, which a hung location may block forever. */
+  final <T> CompletableFuture<T> accessLocation(Callable<T> task) {
+    CompletableFuture<T> outcome = new CompletableFuture<>();
+    EventLoop.Timer timer =
+        loop.schedule(
+            timeoutNanos,
+            () ->
+                outcome.completeExceptionally(
+                    createLocationTimeout(Duration.ofNanos(timeoutNanos))));
+    loop.observe(
+        loop.submit(EventLoop.Pool.BACKUP, task).whenComplete((value, failure) -> timer.cancel()),
+        outcome::complete,
+        outcome::completeExceptionally);
+    return outcome;
+  }
+
+  public static RpcException createLocationTimeout(Duration timeout) {
+    return new RpcException(
+        Code.TIMEOUT, "the backup location has not answered for " + timeout.toMillis() + " ms");
   }
 
   final boolean hasTimedOut(long progressNanos) {

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups of a real cluster of four servers under load, which is then replaced by one of three. */
 @Timeout(300)
@@ -145,6 +147,34 @@ final class BackupCommandTest {
 
     assertFailure(result, "has copied nothing");
     runSuccessfully("backup", "restore", SNAPSHOT, backup, "--suffix=-stuck");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"create", "restore"})
+  void commandTimesOutWhileItCannotReadTheManifest(String command, @TempDir Path location)
+      throws Exception {
+    String name = "hung-" + command;
+    runSuccessfully("table", "create", name);
+    runSuccessfully("snapshot", "create", name, name);
+    Path manifest =
+        Files.createDirectory(location.resolve("snapshots")).resolve(name + ".manifest");
+    assertThat(new ProcessBuilder("mkfifo", manifest.toString()).start().waitFor()).isZero();
+
+    CommandResult result =
+        CompletableFuture.supplyAsync(
+                () ->
+                    CommandResult.runCommand(
+                        "backup",
+                        command,
+                        name,
+                        location,
+                        "--timeout=10s",
+                        "--bootstrap-servers=" + cluster.getBootstrapServers()))
+            .get(100, TimeUnit.SECONDS);
+
+    assertFailure(result, "the backup location has not answered");
+    runSuccessfully("snapshot", "delete", name);
+    runSuccessfully("table", "drop", name, "--yes");
   }
 
   private static void assertRefusal(Path file) {

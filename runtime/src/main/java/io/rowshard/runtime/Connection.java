@@ -59,6 +59,13 @@ public interface Connection {
   /** Returns the bytes passed to {@link #send} that the operating system has not accepted yet. */
   long getPendingBytes();
 
+  /**
+   * Returns how much of the oldest pending frame has left, although all of it counts as pending.
+   */
+  default long getFrameProgressBytes() {
+    return 0;
+  }
+
   /** Returns the peer's identity. Valid once the connection is open. */
   PeerIdentity getPeerIdentity();
 

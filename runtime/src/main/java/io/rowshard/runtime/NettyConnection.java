@@ -158,10 +158,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public long getFrameProgressBytes() {
+    ChannelOutboundBuffer buffer = findOutboundBuffer();
+    return buffer == null ? 0 : buffer.currentProgress();
+  }
+
+  @Override
   public long getPendingBytes() {
-    ChannelOutboundBuffer buffer =
-        mayHaveChannelWrites ? requireNonNull(channel).unsafe().outboundBuffer() : null;
+    ChannelOutboundBuffer buffer = findOutboundBuffer();
     return queuedBytes + (buffer == null ? 0 : buffer.totalPendingWriteBytes());
+  }
+
+  private @Nullable ChannelOutboundBuffer findOutboundBuffer() {
+    return mayHaveChannelWrites ? requireNonNull(channel).unsafe().outboundBuffer() : null;
   }
 
   @Override

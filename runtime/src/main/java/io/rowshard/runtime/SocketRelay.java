@@ -234,6 +234,11 @@ final class SocketRelay {
     }
 
     @Override
+    public long getFrameProgressBytes() {
+      return socket.getFrameProgressBytes(); // A stale value only delays the progress.
+    }
+
+    @Override
     public long getPendingBytes() {
       // An open socket's count is one volatile field of its channel.
       return sentBytes - forwardedBytes + socket.getPendingBytes();

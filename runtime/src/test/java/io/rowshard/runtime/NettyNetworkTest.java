@@ -212,6 +212,21 @@ final class NettyNetworkTest {
   }
 
   @Test
+  void partOfALargeFrameCountsAsProgress() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
+      Connection peer = accepted.take();
+      long initialBytes =
+          runtime.call(
+              () -> {
+                peer.send(encodeFrame(new byte[64 << 20]));
+                return peer.getFrameProgressBytes();
+              });
+      socket.getInputStream().skipNBytes(16 << 20);
+      assertThat(runtime.call(peer::getFrameProgressBytes)).isGreaterThan(initialBytes);
+    }
+  }
+
+  @Test
   void clientPortReassemblesFramesAroundTheSizeOfItsDirectRead() throws Exception {
     Random random = new Random(1);
     int bufferBytes = DirectReadHandler.BUFFER_BYTES;

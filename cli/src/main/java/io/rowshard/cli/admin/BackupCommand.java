@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.backup.BackupJob;
 import io.rowshard.backup.BackupRepository;
 import io.rowshard.backup.BackupSummary;
@@ -27,6 +29,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -103,7 +108,7 @@ public final class BackupCommand {
     try (BackupRepository repository = BackupRepository.open(location)) {
       BackupManifest manifest =
           RestoreJob.selectTables(
-              repository.readManifest(backup.snapshot),
+              readManifest(repository, backup.snapshot, options.getTimeout(DEFAULT_TIMEOUT)),
               tables == null ? List.of() : tables,
               suffix);
       printTransfer(
@@ -148,6 +153,22 @@ public final class BackupCommand {
               summary.snapshotTime().toString(),
               "total_bytes",
               summary.totalBytes()));
+    }
+  }
+
+  private static BackupManifest readManifest(
+      BackupRepository repository, String snapshot, Duration timeout) throws IOException {
+    FutureTask<BackupManifest> task = new FutureTask<>(() -> repository.readManifest(snapshot));
+    new ThreadFactoryBuilder().setDaemon(true).build().newThread(task).start();
+    try {
+      return Uninterruptibles.getUninterruptibly(task, timeout);
+    } catch (TimeoutException e) {
+      throw TransferJob.createLocationTimeout(timeout);
+    } catch (ExecutionException e) {
+      Throwable cause = requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException(cause);
     }
   }
 

@@ -13,6 +13,9 @@ public interface RpcPeer {
   /** Returns the part of those responses that waits in this process for the peer to read. */
   long getPendingBytes();
 
+  /** See {@link io.rowshard.runtime.Connection#getFrameProgressBytes}. */
+  long getFrameProgressBytes();
+
   /** Returns the state that a handler keeps for this connection, or null. */
   @Nullable Object getAttachment();
 

@@ -188,6 +188,11 @@ public final class RpcServer {
     }
 
     @Override
+    public long getFrameProgressBytes() {
+      return connected ? connection.getFrameProgressBytes() : 0;
+    }
+
+    @Override
     public long getPendingBytes() {
       return connected ? connection.getPendingBytes() : 0;
     }

@@ -166,6 +166,11 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   }
 
   @Override
+  public long getFrameProgressBytes() {
+    return transport.getFrameProgressBytes();
+  }
+
+  @Override
   public long getPendingBytes() {
     return transport.getPendingBytes();
   }

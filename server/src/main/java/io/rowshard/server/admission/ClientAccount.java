@@ -99,10 +99,11 @@ public final class ClientAccount {
     return unreadBytes > 0;
   }
 
-  /** Closes the connection if memory is scarce and a response has been unread for the timeout. */
+  /** Closes the connection if memory is scarce and the client has stopped reading. */
   void enforceReadTimeout(long nowNanos) {
-    if (peer.getSentBytes() - peer.getPendingBytes() >= dueOffset) {
-      dueOffset = peer.getSentBytes();
+    long readOffset = peer.getSentBytes() - peer.getPendingBytes() + peer.getFrameProgressBytes();
+    if (readOffset >= dueOffset) {
+      dueOffset = Math.min(peer.getSentBytes(), readOffset + MIN_TRACKED_BYTES);
       readDeadlineNanos = nowNanos + READ_TIMEOUT_NANOS;
     } else if (nowNanos >= readDeadlineNanos && budget.responses().isScarce()) {
       peer.close();

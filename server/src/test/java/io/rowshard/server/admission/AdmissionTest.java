@@ -83,6 +83,19 @@ final class AdmissionTest {
   }
 
   @Test
+  void scarceMemoryDisconnectsNoClientThatReadsSlowly() {
+    List<FakePeer> peers = fillResponseMemory();
+    for (int round = 0; round < 8; round++) {
+      simulation.runFor(Duration.ofNanos(ClientAccount.READ_TIMEOUT_NANOS / 2));
+      peers.forEach(peer -> peer.readResponse(ClientAccount.MIN_TRACKED_BYTES));
+    }
+    assertThat(peers).noneMatch(FakePeer::isClosed);
+
+    simulation.runFor(Duration.ofNanos(2 * ClientAccount.READ_TIMEOUT_NANOS));
+    assertThat(peers).allMatch(FakePeer::isClosed);
+  }
+
+  @Test
   void retryHintsSpreadWithTheRefusedWorkAndThenDecay() {
     int[] hints = IntStream.generate(() -> admission.allocateRetryMillis()).limit(5_000).toArray();
     assertThat(hints).isSorted().startsWith(50).contains(500).endsWith(1_000);

@@ -36,6 +36,11 @@ final class FakePeer implements RpcPeer {
   }
 
   @Override
+  public long getFrameProgressBytes() {
+    return 0;
+  }
+
+  @Override
   public long getPendingBytes() {
     return isClosed ? 0 : pendingBytes;
   }

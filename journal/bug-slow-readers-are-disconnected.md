@@ -1,0 +1,13 @@
+# A server disconnected clients that were reading
+
+**Found by** a model-run test of the core.
+
+**How it showed.** Eight gets of 10 MB needed 13 s on a link of 50 Mbit/s. Seven were disconnected repeatedly, and timed out.
+
+**Cause.** With scarce response memory, a client had to read all its responses within 5 s. Netty also counts a frame as pending until its last byte has left.
+
+**Fix.** Any 4 KiB that the client reads renew the deadline, also within a frame.
+
+**Cost.** Very slow readers hold response memory for longer, which delays other large reads.
+
+**Test.** `AdmissionTest.scarceMemoryDisconnectsNoClientThatReadsSlowly`.
