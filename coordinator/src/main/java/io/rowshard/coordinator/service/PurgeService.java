@@ -176,7 +176,10 @@ public final class PurgeService {
       boolean hasSameOrigin =
           copy.getInfo().getName().equals(tableName)
               || copy.getInfo().getOriginName().equals(tableName)
-              || (table != null && copy.isRelatedTo(table));
+              || LegacyOrigins.mayDescendFrom(metadata, copy, tableName)
+              || (table != null
+                  && (copy.isRelatedTo(table)
+                      || LegacyOrigins.mayDescendFrom(metadata, table, copy)));
       long purgedVersion = copy.record.getSnapshot().getPurgedVersion();
       return copy.wasRestoredAs(tableName)
           || (hasSameOrigin && purgedVersion < version)

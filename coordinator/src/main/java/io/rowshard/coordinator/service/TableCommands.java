@@ -241,7 +241,10 @@ final class TableCommands {
     String name = table.getInfo().getName();
     for (Snapshot snapshot : metadata.getSnapshots()) {
       for (Table copy : snapshot.tables()) {
-        if (copy.isRelatedTo(table) && !copy.wasRestoredAs(name) && copy.admitsRestoredName()) {
+        boolean isRelated =
+            (!table.getInfo().getOriginName().isEmpty() && copy.isRelatedTo(table))
+                || LegacyOrigins.mayDescendFrom(metadata, table, copy);
+        if (isRelated && !copy.wasRestoredAs(name) && copy.admitsRestoredName()) {
           metadata.putMembership(
               copy, copy.record.getSnapshot().toBuilder().addRestoredNames(name));
         }
@@ -250,7 +253,7 @@ final class TableCommands {
   }
 
   void dropTable(Table table) {
-    if (!table.isInSnapshot() && !table.getInfo().getOriginName().isEmpty()) {
+    if (!table.isInSnapshot()) {
       markRelatedSnapshots(table);
     }
     // The change comes first, so that it retains the closed logs that only these ranges need.

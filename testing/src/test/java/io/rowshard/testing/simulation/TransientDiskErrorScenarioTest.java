@@ -27,7 +27,8 @@ final class TransientDiskErrorScenarioTest {
   @Test
   void runIsNotLostAfterItsReadErrorsHaveEnded() {
     LossReport report = failRunOperation(Operation.READ);
-    setInterceptor(null);
+    // A repair would replace the marked replicas.
+    setInterceptor((operation, name) -> name.endsWith(".partial"));
     simulation.runFor(Duration.ofSeconds(15));
 
     simulation.await(scenario.getAdmin().acceptDataLoss(report));
@@ -42,7 +43,6 @@ final class TransientDiskErrorScenarioTest {
     assertThatThrownBy(() -> simulation.await(scenario.getAdmin().acceptDataLoss(report)))
         .hasMessageContaining("may be intact");
 
-    setInterceptor(null);
     assertRunIsIntact();
   }
 
@@ -65,6 +65,7 @@ final class TransientDiskErrorScenarioTest {
   }
 
   private void assertRunIsIntact() {
+    setInterceptor(null);
     simulation.await(scenario.getAdmin().waitUntilReplicated());
     assertThat(simulation.await(scenario.getAdmin().listAcceptedLosses())).isEmpty();
     assertThat(scenario.readText("value")).isEqualTo("saved");
