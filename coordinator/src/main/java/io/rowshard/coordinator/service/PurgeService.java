@@ -66,7 +66,7 @@ public final class PurgeService {
           "no purge of table '" + name + "' has been started");
       if (table != null && !table.record.getPurgeUnfinished()) {
         // The caller's own start may have failed, and the finished purge omits later deletes.
-        tables.startPurge(name, Long.MAX_VALUE);
+        tables.startPurge(name, Long.MAX_VALUE, metadata.getExpiryTimeMillis());
       }
       purge = new Purge(name, table);
       purges.put(command, purge);
