@@ -110,6 +110,7 @@ final class ActionBatch {
       if (action instanceof Mutation mutation
           && JanusGraphWrites.isGraphTable(
               call.checkAccess(mutation.getFamilyCellMap().keySet()))) {
+        JanusGraphWrites.checkLimits(write.converted());
         return () -> startGraphWrite(write);
       }
       return () -> startWrite(write);

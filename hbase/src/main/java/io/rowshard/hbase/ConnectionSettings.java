@@ -50,7 +50,7 @@ record ConnectionSettings(
         Limits.MAX_DELIVERY_TIMEOUT_MILLIS);
     ClientConfig.Builder config =
         ClientConfig.builder()
-            .bootstrapServers(bootstrapServers)
+            .bootstrapServers(stripListBrackets(bootstrapServers))
             .deliveryTimeout(Duration.ofMillis(operationTimeoutMillis))
             // HBase's mutators and batches wait for a slow server, and fail no row before the
             // timeout.
@@ -66,6 +66,13 @@ record ConnectionSettings(
         configuration.getBoolean("hbase.client.netty.tls.enabled", false),
         "hbase.client.netty.tls.enabled=true; set " + TLS_DIRECTORY_KEY);
     return config;
+  }
+
+  /** JanusGraph passes {@code a,b} on as {@code [a, b]}. An IPv6 address ends with its port. */
+  private static String stripListBrackets(String servers) {
+    return servers.startsWith("[") && servers.endsWith("]")
+        ? servers.substring(1, servers.length() - 1)
+        : servers;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.rowshard.hbase;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.ImmutableSet;
@@ -7,6 +8,7 @@ import io.rowshard.client.Delete;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowMutations;
+import io.rowshard.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,6 +47,27 @@ final class JanusGraphWrites {
             .filter(name -> name.length() == 1)
             .collect(toImmutableSet())
             .equals(SHORT_FAMILIES);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if {@code mutation} exceeds a limit that also applies
+   * to its parts, so that its batch fails before the other rows are written.
+   */
+  static void checkLimits(Mutation mutation) {
+    checkLength("row key", mutation.getRowKey(), Limits.MAX_ROW_KEY_BYTES);
+    for (int index = 0; index < mutation.getColumnCount(); index++) {
+      checkLength("family:qualifier", mutation.getColumn(index), Limits.MAX_COLUMN_NAME_BYTES);
+      checkLength("cell", mutation.getValue(index), Limits.MAX_CELL_BYTES);
+    }
+  }
+
+  private static void checkLength(String subject, byte[] array, int limitBytes) {
+    checkArgument(
+        array.length <= limitBytes,
+        "a %s of %s bytes exceeds the limit of %s bytes; no action of its batch was sent",
+        subject,
+        array.length,
+        limitBytes);
   }
 
   /**

@@ -262,7 +262,7 @@ final class Mutations {
         || cell.getType() == Cell.Type.DeleteFamilyVersion;
   }
 
-  private static List<Cell> getCells(Mutation mutation) {
+  static List<Cell> getCells(Mutation mutation) {
     List<Cell> cells = new ArrayList<>(mutation.size());
     mutation.getFamilyCellMap().values().forEach(cells::addAll);
     return cells;

@@ -55,7 +55,7 @@ final class RowshardAsyncTable {
   }
 
   public CompletableFuture<TableDescriptor> getDescriptor() {
-    return startBlockingCall(() -> context.schemas().loadDescriptor(getName()));
+    return startBlockingCall(context.startCall()::loadDescriptor);
   }
 
   public AsyncTableRegionLocator getRegionLocator() {

@@ -11,10 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutatorParams;
 import org.apache.hadoop.hbase.client.Mutation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An HBase mutator on the connection's buffered client, which sends rows in the background. As in
@@ -29,6 +31,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
   private final int lingerMillis;
   private final Consumer<RowshardBufferedMutator> closeListener;
   private final MutatorFailures failures;
+  private final @Nullable SyncTableWrites syncTableWrites;
 
   /** Each completes after its write's failure, if any, is in {@link #failures}. */
   private final Set<CompletableFuture<?>> pendingWrites = ConcurrentHashMap.newKeySet();
@@ -44,6 +47,8 @@ final class RowshardBufferedMutator implements BufferedMutator {
     this.lingerMillis = lingerMillis;
     this.closeListener = closeListener;
     failures = new MutatorFailures(parameters.getListener());
+    syncTableWrites =
+        SyncTableWrites.isSyncTableJob(getConfiguration()) ? new SyncTableWrites() : null;
     Unsupported.rejectIf(
         parameters.getOperationTimeout() > 0
             && parameters.getOperationTimeout() < context.timeoutMillis(),
@@ -74,6 +79,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
   @Override
   public void mutate(List<? extends Mutation> mutations) throws IOException {
     checkState(!closed, "the mutator of table=%s is closed", getName());
+    throwFlinkFailure();
     TableCall call = context.startCall();
     // An unsupported mutation throws before any mutation is buffered.
     var prepared = mutations.stream().map(mutation -> prepareWrite(mutation, call)).toList();
@@ -87,6 +93,24 @@ final class RowshardBufferedMutator implements BufferedMutator {
 
   @Override
   public void flush() throws IOException {
+    flushAndReport();
+    throwFlinkFailure();
+  }
+
+  /**
+   * Throws if Flink's sink was ever given a failure. After a flush of its timer returns normally,
+   * the sink completes checkpoints without testing the failure that its listener has recorded.
+   */
+  private void throwFlinkFailure() throws IOException {
+    IOException report = failures.getFirstFlinkReport();
+    if (report != null) {
+      throw new DoNotRetryIOException(
+          "an earlier row of table=%s has failed: %s".formatted(getName(), report.getMessage()),
+          report);
+    }
+  }
+
+  private void flushAndReport() throws IOException {
     CompletableFuture<?>[] earlierWrites = pendingWrites.toArray(CompletableFuture<?>[]::new);
     endLinger();
     Failures.await(CompletableFuture.allOf(earlierWrites));
@@ -98,7 +122,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
   public void close() throws IOException {
     closed = true;
     try {
-      flush();
+      flushAndReport(); // An IOException would suppress that of throwIgnoredFailure.
     } finally {
       if (!Thread.currentThread().isInterrupted() && failures.getFirstFlinkReport() == null) {
         closeListener.accept(this);
@@ -107,9 +131,9 @@ final class RowshardBufferedMutator implements BufferedMutator {
   }
 
   /**
-   * Throws if Flink's sink was given a failure. Its listener only records one for the next row or
-   * checkpoint, and when it closes its connection, it ignores both that record and any {@link
-   * IOException}, so a job would succeed without its last rows.
+   * Throws if Flink's sink was given a failure. Its listener only records one, and when it closes
+   * its connection, it ignores both that record and any {@link IOException}, so a job would succeed
+   * without its last rows.
    */
   void throwIgnoredFailure() {
     IOException report = failures.getFirstFlinkReport();
@@ -140,7 +164,9 @@ final class RowshardBufferedMutator implements BufferedMutator {
   /** Validates {@code mutation}, and returns a task that buffers it or records its failure. */
   private Runnable prepareWrite(Mutation mutation, TableCall call) {
     try {
-      var converted = Mutations.convert(List.of(mutation), /* needsResult= */ false, call);
+      List<Mutation> steps =
+          syncTableWrites == null ? List.of(mutation) : syncTableWrites.expandMutation(mutation);
+      var converted = Mutations.convert(steps, /* needsResult= */ false, call);
       return () -> trackWrite(mutation, startWrite(converted, call));
     } catch (IOException e) {
       return () -> failures.addFailure(mutation, e, Thread.currentThread());

@@ -13,6 +13,8 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.HBaseIOException;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
@@ -29,6 +31,7 @@ final class RowshardResultScanner implements ResultScanner {
   private final Iterator<Range<Bytes>> keyRanges;
   private final int batchSize;
   private final @Nullable ScanMetrics metrics;
+  private final StartRowGuard startRowGuard;
   private long remainingRowCount;
   private @Nullable RowScanner scanner;
   private Iterator<Row> rows = Collections.emptyIterator();
@@ -37,6 +40,7 @@ final class RowshardResultScanner implements ResultScanner {
   private Iterator<List<Cell>> batches = Collections.emptyIterator();
 
   RowshardResultScanner(RowshardClient client, Schema schema, Scan scan) throws IOException {
+    startRowGuard = new StartRowGuard(scan);
     this.client = client;
     table = schema.name().getNameAsString();
     plan = new ReadPlan(scan, /* isExistenceCheck= */ false, schema);
@@ -55,8 +59,19 @@ final class RowshardResultScanner implements ResultScanner {
         acceptRow(plan.evaluateRow(rows.next()));
       }
     } catch (RowshardException e) {
-      throw Failures.toIoException(e);
+      startRowGuard.recordFailure();
+      IOException failure = Failures.toIoException(e);
+      // After a retriable failure, MapReduce reopens the scan at its last row and discards the
+      // first
+      // result, which is another row if that one is gone.
+      throw failure.getClass() == HBaseIOException.class
+          ? new DoNotRetryIOException(e.getMessage(), e)
+          : failure;
+    } catch (IOException | RuntimeException e) {
+      startRowGuard.recordFailure();
+      throw e;
     }
+    startRowGuard.recordSuccess();
     return batches.hasNext() ? Result.create(batches.next(), null, false, batches.hasNext()) : null;
   }
 

@@ -56,7 +56,7 @@ final class RowshardTable implements Table {
 
   @Override
   public TableDescriptor getDescriptor() throws IOException {
-    return context.schemas().loadDescriptor(getName());
+    return context.startCall().loadDescriptor();
   }
 
   @Override

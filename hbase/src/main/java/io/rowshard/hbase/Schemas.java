@@ -97,8 +97,17 @@ final class Schemas {
   }
 
   TableVersion loadTable(TableName name) throws IOException {
-    return Failures.await(fetchTable(name, /* reusesSchemaRow= */ false))
-        .orElseThrow(() -> new TableNotFoundException(name));
+    return Failures.await(fetchExistingTable(name));
+  }
+
+  /** The asynchronous form of {@link #loadTable}. */
+  CompletableFuture<TableVersion> fetchExistingTable(TableName name) {
+    return fetchTable(name, /* reusesSchemaRow= */ false)
+        .thenCompose(
+            table ->
+                table.isPresent()
+                    ? completedFuture(table.get())
+                    : CompletableFuture.failedFuture(new TableNotFoundException(name)));
   }
 
   /** Returns the current version of {@code table}, and never a later table of its name. */

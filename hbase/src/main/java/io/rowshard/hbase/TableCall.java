@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteResult;
+import io.rowshard.hbase.Schemas.TableVersion;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HBaseIOException;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +51,7 @@ final class TableCall {
    */
   Schema checkAccess(Collection<byte[]> families) throws IOException {
     if (cachedSchema == null) {
-      cachedSchema = context.schemas().getCachedSchema(context.name());
+      cachedSchema = applySchemaDeadline(context.schemas().getCachedSchema(context.name()));
     }
     Schema schema = Failures.await(cachedSchema);
     if (families.isEmpty() && schema.hasPendingDeletion()) {
@@ -67,14 +69,29 @@ final class TableCall {
   /** Returns a schema that was read during this call. */
   private Schema getCurrentSchema() throws IOException {
     if (currentSchema == null) {
-      try {
-        currentSchema =
-            CompletableFuture.completedFuture(context.schemas().loadSchema(context.name()));
-      } catch (IOException e) {
-        currentSchema = CompletableFuture.failedFuture(e);
-      }
+      currentSchema = fetchTable().thenApply(TableVersion::getSchema);
     }
     return Failures.await(currentSchema);
+  }
+
+  TableDescriptor loadDescriptor() throws IOException {
+    return Failures.await(fetchTable()).getDescriptor();
+  }
+
+  private CompletableFuture<TableVersion> fetchTable() {
+    return applySchemaDeadline(context.schemas().fetchExistingTable(context.name()));
+  }
+
+  /** Times out a copy, so that a late schema is still cached for the next call. */
+  private <T> CompletableFuture<T> applySchemaDeadline(CompletableFuture<T> read) {
+    return read.copy()
+        .orTimeout(getRemainingNanos() + OUTCOME_GRACE_NANOS, NANOSECONDS)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure instanceof TimeoutException
+                        ? new HBaseIOException(describeTimeout("was not sent"), failure)
+                        : failure));
   }
 
   <T> CompletableFuture<T> startAction(Supplier<CompletableFuture<T>> action) {

@@ -2,6 +2,7 @@ package io.rowshard.hbase;
 
 import static org.apache.hadoop.hbase.util.Bytes.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rowshard.cli.LocalCluster;
@@ -28,6 +29,7 @@ import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.CompareOperator;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HBaseConfiguration;
+import org.apache.hadoop.hbase.HBaseIOException;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.RegionLocations;
 import org.apache.hadoop.hbase.ServerName;
@@ -47,8 +49,10 @@ import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.PublicConnectionRegistry;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.RowMutations;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.filter.MultipleColumnPrefixFilter;
@@ -216,23 +220,9 @@ final class TableCallTest {
     TableName name = createTable(family -> family).getName();
     Schemas schemas = ((RowshardConnection) connection).createDirectContext(name).schemas();
     schemas.getCachedSchema(name).join();
-    try (ServerSocket silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-      RowshardClient client =
-          RowshardClient.connect(
-              ClientConfig.builder()
-                  .bootstrapServers("127.0.0.1:" + silentServer.getLocalPort())
-                  .deliveryTimeout(Duration.ofMinutes(10))
-                  .build());
-      Table table =
-          new RowshardTable(
-              new TableContext(
-                  name,
-                  createConfiguration(),
-                  new ClientSession(client),
-                  schemas,
-                  /* clientTimeoutMillis= */ 600_000,
-                  /* timeoutMillis= */ 3_000,
-                  /* maxCellBytes= */ 0));
+    try (ServerSocket silentServer = createSilentServer()) {
+      RowshardClient client = connectClient(silentServer, Duration.ofMinutes(10));
+      Table table = new RowshardTable(createContext(name, client, schemas).withTimeout(3_000));
 
       assertThatThrownBy(() -> table.put(createPut(1))).isInstanceOf(IOException.class);
 
@@ -306,13 +296,142 @@ final class TableCallTest {
         sinkConnection.getBufferedMutator(
             new BufferedMutatorParams(name).listener(new FakeSinkListener()))) {
       mutator.mutate(new Put(new byte[5_000]).addColumn(FAMILY, QUALIFIER, KEY));
-      mutator.flush();
     }
 
     assertThatThrownBy(sinkConnection::close)
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining("row key");
     assertThat(sinkConnection.isClosed()).isTrue();
+  }
+
+  @Test
+  void flinksSinkCannotFlushAfterAFailure() throws IOException {
+    Table table = createTable(family -> family);
+    Connection sinkConnection = ConnectionFactory.createConnection(createConfiguration());
+    BufferedMutator mutator =
+        sinkConnection.getBufferedMutator(
+            new BufferedMutatorParams(table.getName()).listener(new FakeSinkListener()));
+    mutator.mutate(new Put(new byte[5_000]).addColumn(FAMILY, QUALIFIER, KEY));
+
+    assertThatIOException().isThrownBy(mutator::flush).withMessageContaining("row key");
+    assertThatIOException().isThrownBy(() -> mutator.mutate(createPut(1)));
+    assertThatIOException().isThrownBy(mutator::flush).withMessageContaining("row key");
+
+    assertThatThrownBy(sinkConnection::close).isInstanceOf(UncheckedIOException.class);
+    assertThat(table.exists(new Get(KEY))).isFalse();
+  }
+
+  @Test
+  void scannerTimeoutIsNotRetriable() throws IOException {
+    try (ServerSocket silentServer = createSilentServer();
+        RowshardClient client = connectClient(silentServer, Duration.ofMillis(200))) {
+      ResultScanner scanner = createTableWithDataClient(client).getScanner(new Scan());
+
+      assertThatThrownBy(scanner::next).isInstanceOf(DoNotRetryIOException.class);
+    }
+  }
+
+  @Test
+  void reopenedScanCannotExcludeAnUnreadStartRow() throws IOException {
+    try (ServerSocket silentServer = createSilentServer();
+        RowshardClient client = connectClient(silentServer, Duration.ofMillis(200))) {
+      Table table = createTableWithDataClient(client);
+      Scan scan = new Scan().withStartRow(KEY);
+      assertThatIOException().isThrownBy(table.getScanner(scan)::next);
+
+      assertThatIOException()
+          .isThrownBy(() -> table.getScanner(scan.withStartRow(KEY, false)))
+          .withMessageContaining("start_row=key");
+
+      table.getScanner(new Scan(scan)).close();
+      table.getScanner(scan.withStartRow(KEY, true)).close();
+      table.getScanner(scan.withStartRow(KEY, false)).close();
+    }
+  }
+
+  @Test
+  @Timeout(60) // The client's own timeout is 10 minutes.
+  void waitForTheSchemaEndsAtTheDeadlineOfItsCall() throws IOException {
+    try (ServerSocket silentServer = createSilentServer();
+        RowshardClient client = connectClient(silentServer, Duration.ofMinutes(10))) {
+      Table table =
+          new RowshardTable(
+              createContext(TableName.valueOf("silent"), client, new Schemas(client))
+                  .withTimeout(100));
+
+      assertThatThrownBy(() -> table.increment(createIncrement()))
+          .isExactlyInstanceOf(HBaseIOException.class)
+          .hasMessageContaining("was not sent");
+      assertThatIOException().isThrownBy(table::getDescriptor).withMessageContaining("timeout=100");
+    }
+  }
+
+  @Test
+  void syncTableReplacesNewerCells() throws IOException {
+    Table table = createTable(family -> family);
+    byte[] extraQualifier = toBytes("extra");
+    Delete delete = new Delete(KEY);
+    for (byte[] qualifier : List.of(extraQualifier, OTHER_QUALIFIER, QUALIFIER)) {
+      table.put(new Put(KEY).addColumn(FAMILY, qualifier, 3_000, toBytes("target")));
+      delete.addColumn(FAMILY, qualifier, 3_000);
+    }
+    byte[] nextKey = toBytes("next");
+    table.put(new Put(nextKey).addColumn(FAMILY, QUALIFIER, 3_000, toBytes("target")));
+    Configuration configuration = createConfiguration();
+    configuration.set("sync.table.target.table.name", table.getName().getNameAsString());
+
+    try (Connection job = ConnectionFactory.createConnection(configuration);
+        BufferedMutator mutator = job.getBufferedMutator(table.getName())) {
+      mutator.mutate(new Put(KEY).addColumn(FAMILY, OTHER_QUALIFIER, 2_000, toBytes("source")));
+      mutator.mutate(new Put(KEY).addColumn(FAMILY, QUALIFIER, 2_000, toBytes("source")));
+      mutator.mutate(delete);
+      mutator.mutate(new Delete(nextKey).addColumn(FAMILY, QUALIFIER, 3_000));
+    }
+
+    assertThat(table.get(new Get(KEY)).rawCells())
+        .extracting(cell -> Bytes.toString(CellUtil.cloneValue(cell)) + "@" + cell.getTimestamp())
+        .containsExactly("source@2000", "source@2000");
+    assertThat(table.exists(new Get(nextKey))).isFalse();
+  }
+
+  @Test
+  void bootstrapServersMayHaveTheBracketsOfAList() throws IOException {
+    TableName name = createTable(family -> family).getName();
+    Configuration configuration = createConfiguration();
+    String key = RowshardConnection.BOOTSTRAP_SERVERS_KEY;
+    configuration.set(key, List.of(configuration.getStrings(key)).toString());
+
+    try (Connection graphConnection = ConnectionFactory.createConnection(configuration)) {
+      assertThat(graphConnection.getAdmin().tableExists(name)).isTrue();
+    }
+  }
+
+  @Test
+  void graphBatchWithAnOversizedNameWritesNothing() throws IOException {
+    Table table = createGraphTable();
+    Put valid = new Put(KEY).addColumn(FAMILY, QUALIFIER, 1, KEY);
+
+    for (Row oversized :
+        List.of(
+            new Put(QUALIFIER).addColumn(FAMILY, new byte[1_100], 1, KEY),
+            new Put(new byte[5_000]).addColumn(FAMILY, QUALIFIER, 1, KEY),
+            new Delete(QUALIFIER).addColumns(FAMILY, new byte[1_100], 1))) {
+      assertThatThrownBy(() -> table.batch(List.of(valid, oversized), new Object[2]))
+          .hasMessageContaining("exceeds the limit");
+      assertThat(table.exists(new Get(KEY))).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A column name has at most 1 KiB",
+      withExceptions = IllegalArgumentException.class)
+  void graphStoresALongQualifier() throws IOException {
+    Table table = createGraphTable();
+
+    table.put(new Put(KEY).addColumn(FAMILY, new byte[1_100], 1, KEY));
+
+    assertThat(table.exists(new Get(KEY))).isTrue();
   }
 
   @Test
@@ -423,6 +542,37 @@ final class TableCallTest {
     table.delete(new Delete(KEY).addFamily(FAMILY));
 
     assertThat(table.exists(new Get(KEY))).isFalse();
+  }
+
+  private static ServerSocket createSilentServer() throws IOException {
+    return new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  }
+
+  private static RowshardClient connectClient(ServerSocket server, Duration deliveryTimeout) {
+    return RowshardClient.connect(
+        ClientConfig.builder()
+            .bootstrapServers("127.0.0.1:" + server.getLocalPort())
+            .deliveryTimeout(deliveryTimeout)
+            .build());
+  }
+
+  private static TableContext createContext(
+      TableName name, RowshardClient client, Schemas schemas) {
+    return new TableContext(
+        name,
+        createConfiguration(),
+        new ClientSession(client),
+        schemas,
+        /* clientTimeoutMillis= */ 600_000,
+        /* timeoutMillis= */ 600_000,
+        /* maxCellBytes= */ 0);
+  }
+
+  /** Returns a table that reads its schema from the cluster, and its rows from {@code client}. */
+  private static Table createTableWithDataClient(RowshardClient client) throws IOException {
+    TableName name = createTable(family -> family).getName();
+    Schemas schemas = ((RowshardConnection) connection).createDirectContext(name).schemas();
+    return new RowshardTable(createContext(name, client, schemas));
   }
 
   private static Table createGraphTable() throws IOException {
