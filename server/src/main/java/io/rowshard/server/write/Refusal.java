@@ -18,6 +18,13 @@ public record Refusal(
     return new Refusal(WriteOutcome.PRECEDES_LOSS, Long.toString(openAgeNanos), true, false);
   }
 
+  /**
+   * Returns whether this comes from {@link #failBatch}, which lets the client retry its resolves.
+   */
+  boolean exemptsResolves() {
+    return outcome == WriteOutcome.DENIED && appliesToBatch && !needsBarrier;
+  }
+
   static Refusal retryLater(String reason) {
     return new Refusal(WriteOutcome.RETRY, reason, true, false);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.Redirect;
 import io.rowshard.protocol.client.WriteBatch;
@@ -118,7 +119,10 @@ public final class WriteCall implements GroupCommitter.Waiter {
             ? encodeRedirect(batch)
             : refusal.reason().getBytes(UTF_8);
     for (; batch.getRemainingBytes() > 0; batch.advance()) {
-      outcome.writeEntry(response, batch.peek(view).getSequence(), payload);
+      boolean isRetriable =
+          batch.peek(view).getType() == MutationType.RESOLVE && refusal.exemptsResolves();
+      (isRetriable ? WriteOutcome.RETRY : outcome)
+          .writeEntry(response, view.getSequence(), payload);
       factory.metrics.refusedRows.increment();
       if (outcome != WriteOutcome.DENIED && outcome != WriteOutcome.PRECEDES_LOSS) {
         payload = NO_PAYLOAD;

@@ -14,6 +14,9 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import com.google.common.collect.Lists;
 import io.rowshard.client.Put;
 import io.rowshard.client.TableOptions;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.WriteStatus;
 import io.rowshard.runtime.Disk;
 import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.Simulation;
@@ -23,6 +26,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -108,6 +112,45 @@ final class FullDiskScenarioTest {
 
     steps.assertAllSucceed(List.of(scenario.observer.get(TABLE, KEY)));
     assertThat(scenario.readText("value")).isEqualTo("second");
+  }
+
+  @Test
+  void retryOfAnAppliedWriteSucceedsInAFullCluster() throws IOException {
+    CompletableFuture<WriteResult> increment = applyIncrementWithoutReplyAndFillCluster();
+
+    scenario.dropRepliesAndHeal();
+
+    steps.assertAllSucceed(List.of(increment));
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(1);
+    assertClusterIsFull();
+  }
+
+  @Test
+  void resolveDecidesAWriteInAFullCluster() throws IOException {
+    WriteException failure = scenario.awaitFailure(applyIncrementWithoutReplyAndFillCluster());
+    scenario.dropRepliesAndHeal();
+    assertClusterIsFull();
+
+    CompletableFuture<WriteResult> earlierPut = scenario.client.write(createPut("earlier"));
+    CompletableFuture<WriteStatus> resolution = scenario.client.resolve(failure);
+    CompletableFuture<WriteResult> laterPut = scenario.client.write(createPut("later"));
+
+    assertThat(simulation.await(resolution)).isEqualTo(WriteStatus.SAVED);
+    assertThat(scenario.awaitFailure(earlierPut)).hasMessageContaining("the cluster is full");
+    assertThat(scenario.awaitFailure(laterPut)).hasMessageContaining("the cluster is full");
+    assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  private CompletableFuture<WriteResult> applyIncrementWithoutReplyAndFillCluster()
+      throws IOException {
+    scenario.save(createPut("first"));
+    scenario.blockReplies();
+    CompletableFuture<WriteResult> increment = scenario.client.write(createIncrement(1));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(1);
+    fillDisk(scenario.findOtherServer(), DISK_BYTES, RESERVE_BYTES * 6 / 10);
+    simulation.runFor(Duration.ofSeconds(5));
+    return increment;
   }
 
   @Test
