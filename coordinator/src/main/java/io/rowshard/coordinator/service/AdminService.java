@@ -149,7 +149,9 @@ public final class AdminService {
         respond(
             responder,
             AdminResponse.newBuilder()
-                .setPurge(purges.pollPurge(request.getFinishPurge(), tables)));
+                .setPurge(
+                    purges.pollPurge(
+                        request.getFinishPurge(), tables, expiryTime.getVotedMillis())));
         return;
       }
       PendingCommand command =

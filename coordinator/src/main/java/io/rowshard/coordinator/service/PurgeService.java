@@ -55,7 +55,7 @@ public final class PurgeService {
     return purges.containsKey(command);
   }
 
-  PurgeStatus pollPurge(AdminRequest.FinishPurge command, TableCommands tables)
+  PurgeStatus pollPurge(AdminRequest.FinishPurge command, TableCommands tables, long timeMillis)
       throws RpcException {
     Purge purge = purges.get(command);
     if (purge == null) {
@@ -66,7 +66,7 @@ public final class PurgeService {
           "no purge of table '" + name + "' has been started");
       if (table != null && !table.record.getPurgeUnfinished()) {
         // The caller's own start may have failed, and the finished purge omits later deletes.
-        tables.startPurge(name, Long.MAX_VALUE, metadata.getExpiryTimeMillis());
+        tables.startPurge(name, Long.MAX_VALUE, timeMillis);
       }
       purge = new Purge(name, table);
       purges.put(command, purge);
