@@ -7,7 +7,8 @@
 **Cause.** One failed read marked a replica as corrupt until a restart. A replica that could not be opened, as with EMFILE, counted as gone too.
 
 **Fix.** `CorruptRuns` reads each marked run again after every listing, and unmarks it once all its blocks are valid. A confirmed `accept-loss` waits while a running server has a
-replica that it cannot open, or in which that second read has not found a defect yet. A read error that lasts through the latest pass is indistinguishable from a bad sector, and counts as one.
+replica that it cannot open, or in which no read since the command has found a defect. A first version trusted the previous pass, which can be 30 s old.
+A read error that lasts through the command is indistinguishable from a bad sector, and counts as one.
 
 **Cost.** A corrupt replica is read once up to its defect, and that part again every 30 s. A server that can never open a replica must be stopped and declared lost, unless the replica is repaired.
 

@@ -379,6 +379,7 @@ final class ReplicaAuditor implements FileReferences.Listener {
           CheckReplicasRequest.newBuilder()
               .addAllFileIds(pages.next())
               .setListDirectory(true)
+              .setReconfirmCorruption(audit.requestSequence > audit.checkSequence)
               .build();
       loop.observe(
           // The callbacks do not run after the end of the term, so they cannot close the

@@ -65,6 +65,11 @@ final class CorruptRuns {
     }
   }
 
+  /** Discards the failures of earlier passes, whose cause may have ended. */
+  void clearConfirmations() {
+    verifications.keySet().forEach(name -> damage.setConfirmed(name.fileId(), false));
+  }
+
   /** Continues each run's verification up to its next failure, unless a pass is running. */
   void startPass() {
     if (pendingNames.isEmpty() && pendingNames.addAll(verifications.keySet())) {

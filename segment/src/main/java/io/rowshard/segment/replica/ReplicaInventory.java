@@ -68,6 +68,9 @@ public final class ReplicaInventory {
   }
 
   public CompletableFuture<CheckReplicasResponse> checkReplicas(CheckReplicasRequest request) {
+    if (request.getReconfirmCorruption()) {
+      runs.clearCorruptionConfirmations();
+    }
     return request.getListDirectory()
         ? inspectDirectory().thenApply(listed -> classifyReplicas(request))
         : completedFuture(classifyReplicas(request));

@@ -85,6 +85,10 @@ public final class RunReplicaStore implements Scrubber.Store {
     verifyCorruptRuns();
   }
 
+  void clearCorruptionConfirmations() {
+    corruptRuns.clearConfirmations();
+  }
+
   /** See {@link CorruptRuns#startPass}. */
   void verifyCorruptRuns() {
     corruptRuns.startPass();
