@@ -7,6 +7,10 @@
 **Cause.** `AcknowledgementSender.recordCall` and `WriteAdmission.estimateOutcomeDataBytes` estimate an outcome from its request. Results that the client has
 already received thus fill the outcome pool, and all increments are refused until one is 5 s old.
 
-**Open.** No fix was attempted, for lack of time. The client could count the bytes of its replies, and the server could limit a session across its ranges.
+**Fix.** The client counts the results that it receives. After 256 KiB, or when a compound is refused, it acknowledges at once, and lists its pending writes as exceptions.
+An acknowledgement that waited for them would wait for the very writes that need the memory. The server admits `returnCells` by what the session holds in all its ranges,
+so one client gets about a third of the outcomes' memory.
 
-**Test,** expected to fail: `SessionMemoryScenarioTest.largeResultsOfOneClientDoNotDelayTheIncrementsOfAnother`.
+**Cost.** One more request for each 256 KiB of results.
+
+**Tests:** `SessionMemoryScenarioTest.largeResultsOfOneClientDoNotDelayTheIncrementsOfAnother` and `concurrentLargeResultsAreAcknowledgedInsteadOfEvicted`.

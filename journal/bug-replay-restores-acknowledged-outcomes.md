@@ -7,6 +7,10 @@
 **Cause.** A log record acknowledges only the sequences below the client's first unknown one. `MutationRecord.replay` thus keeps all later outcomes, and
 `SessionMemory.poll` evicts them together with the needed one.
 
-**Open.** No fix was attempted, for lack of time. The record could list the unknown sequences, which changes the log format.
+**Fix.** An acknowledgement, alone or in a batch, logs the gaps between unknown sequences in which it dropped an outcome. Logging the unknown sequences could take megabytes a
+batch. Logging runs of dropped outcomes could span an unknown write whose outcome had expired on the heap, which would then resolve as `NOT_APPLIED`. The intervals use a part
+of the record that earlier releases skip, so the log's version stays.
 
-**Test,** expected to fail: `SessionMemoryScenarioTest.unknownWritesAreResolvedAfterLaterIncrementsAndARestart`.
+**Cost.** A record of 97 bytes for each batch of increments in a range where its client has an unresolved write.
+
+**Tests:** `SessionMemoryScenarioTest.unknownWritesAreResolvedAfterLaterIncrementsAndARestart` and `replayRestoresNoOutcomeThatWasAcknowledgedAfterAnUnknownWrite`; `RangeSessionsTest`.

@@ -7,6 +7,10 @@
 **Cause.** `SessionMemory.admitsSession` lets marks fill the pool, with no reserve for a failover. Marks are never evicted, so the remaining recoveries wait in
 `RESERVING_SESSIONS`, which has no timeout and reports nothing.
 
-**Open.** No fix was attempted, for lack of time. New marks could be limited to a share of the pool. Dropping a mark early could apply an increment twice.
+**Fix.** A waiting restore makes `MarkSpiller` move other ranges' marks to disk, as for [crashed clients](bug-vanished-clients-lock-out.md). A reserve for failovers
+would have refused new clients earlier, and covered only a fixed number of failures.
 
-**Test,** expected to fail: `SessionMemoryScenarioTest.rangesOfAFailedServerOpenBesideTheMarksOfLiveClients`.
+**Cost.** While live clients' marks exceed the pool, ranges take turns in it. Each turn costs a flush and a read, and delays the range's writes. In the case above,
+one increment in each range then took 4 to 12 s, against 0.1 s with a quarter of the clients (one run each, load average above 70). A far larger excess can make writes time out.
+
+**Test:** `SessionMemoryScenarioTest.rangesOfAFailedServerOpenBesideTheMarksOfLiveClients`.

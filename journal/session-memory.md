@@ -52,7 +52,7 @@ With servers of 2 GiB and no eviction it also fell, from 178,000 to 67,000. The 
 
 ## What remains
 
-- Marks of clients that vanish stay until their deadline. Enough of them, with long timeouts, fill the pool and refuse new clients.
+- Marks of clients that vanish stay until their deadline. When they fill the pool, they are now [spilled to disk](bug-vanished-clients-lock-out.md).
 - Outcomes are protected for 5 s, so vanishing clients can add at most a tenth of the pool a second: about 180,000 small increments/s
   on a default server.
 

@@ -98,6 +98,9 @@ final class FakeServer {
     rpc.register(Methods.WRITE, this::handleWrite);
     rpc.register(Methods.REQUEST_CREDIT, this::handleCreditRequest);
     rpc.register(
+        Methods.CLAIM_OUTCOMES,
+        (request, responder) -> responder.respond(Empty.getDefaultInstance()));
+    rpc.register(
         Methods.ACKNOWLEDGE,
         (request, responder) -> {
           acknowledgementCount++;

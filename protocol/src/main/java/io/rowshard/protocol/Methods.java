@@ -10,6 +10,7 @@ import io.rowshard.protocol.proto.CancelReadRequest;
 import io.rowshard.protocol.proto.CaptureRequest;
 import io.rowshard.protocol.proto.CheckReplicasRequest;
 import io.rowshard.protocol.proto.CheckReplicasResponse;
+import io.rowshard.protocol.proto.ClaimOutcomesRequest;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.CommitResponse;
 import io.rowshard.protocol.proto.CreditRequest;
@@ -99,6 +100,16 @@ public final class Methods {
           new HeapLimitedCodec<>(AcknowledgeRequest.getDescriptor(), AcknowledgeRequest.parser()),
           Codec.of(Empty.parser()),
           MAX_ACKNOWLEDGE_REQUEST_BYTES);
+
+  public static final Method<ClaimOutcomesRequest, Empty> CLAIM_OUTCOMES =
+      new Method<>(
+          14,
+          "ClaimOutcomes",
+          Role.CLIENT,
+          new HeapLimitedCodec<>(
+              ClaimOutcomesRequest.getDescriptor(), ClaimOutcomesRequest.parser()),
+          Codec.of(Empty.parser()),
+          MAX_CREDIT_REQUEST_BYTES);
 
   /** The response is a {@link ColumnPage}. */
   public static final Method<GetRequest, ByteBuf> GET =

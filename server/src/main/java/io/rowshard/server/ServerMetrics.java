@@ -35,6 +35,7 @@ public final class ServerMetrics {
   public final Counter peerMapPages;
   public final Counter expiredSessions;
   public final Counter outcomeEvictions;
+  public final Counter markSpills;
   public final Counter deletedFiles;
 
   private final MeterRegistry registry;
@@ -70,6 +71,7 @@ public final class ServerMetrics {
     expiredSessions = createCounter("session.expirations", "Session entries dropped");
     outcomeEvictions =
         createCounter("session.evictions", "Sessions whose unacknowledged outcomes were evicted");
+    markSpills = createCounter("session.spills", "Ranges whose session marks were spilled to disk");
     deletedFiles = createCounter("file.deletions", "Garbage replicas deleted");
   }
 

@@ -135,6 +135,11 @@ public final class StorageServer {
         (request, responder) ->
             server.dispatchRequest(
                 responder, host -> host.getAcknowledgements().handleRequest(request, responder)));
+    clientRpc.register(
+        Methods.CLAIM_OUTCOMES,
+        (request, responder) ->
+            server.dispatchRequest(
+                responder, host -> host.getAcknowledgements().handleClaim(request, responder)));
     ReadGate reads =
         new ReadGate(loop, map, context.admission(), context.metrics(), server::findReadProcessor);
     membership.setRangeListener(

@@ -114,6 +114,11 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
+  public CompletableFuture<byte[]> readCheckpoint() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public double getCompactionPressure() {
     return compactionPressure;
   }

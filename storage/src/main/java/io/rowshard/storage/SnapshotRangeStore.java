@@ -52,6 +52,11 @@ final class SnapshotRangeStore implements RangeStore {
   }
 
   @Override
+  public CompletableFuture<byte[]> readCheckpoint() {
+    return CompletableFuture.completedFuture(takeCheckpoint());
+  }
+
+  @Override
   public byte[] takeCheckpoint() {
     return Bytes.EMPTY;
   }

@@ -4,6 +4,7 @@ import io.rowshard.server.range.Range;
 import io.rowshard.server.session.RangeSessions;
 import io.rowshard.server.session.SessionId;
 import io.rowshard.server.write.Flusher;
+import io.rowshard.server.write.MarkSpiller;
 import io.rowshard.storage.RangeStore.PurgeState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,12 +25,18 @@ final class RangePurger {
 
   private final Supplier<RangeSessions.Now> clock;
   private final Flusher flusher;
+  private final MarkSpiller spiller;
   private final MetadataCommitter committer;
   private final Map<Range, Purge> purges = new LinkedHashMap<>();
 
-  RangePurger(Supplier<RangeSessions.Now> clock, Flusher flusher, MetadataCommitter committer) {
+  RangePurger(
+      Supplier<RangeSessions.Now> clock,
+      Flusher flusher,
+      MarkSpiller spiller,
+      MetadataCommitter committer) {
     this.clock = clock;
     this.flusher = flusher;
+    this.spiller = spiller;
     this.committer = committer;
   }
 
@@ -66,7 +73,7 @@ final class RangePurger {
     boolean tryFinish() {
       if (step == Step.AWAITING_OUTCOMES) {
         range.getSessions().purgeOutcomes(lastOutcomes, clock.get());
-        if (lastOutcomes.isEmpty()) {
+        if (lastOutcomes.isEmpty() && spiller.requireMarks(range) == null) {
           step = Step.FLUSHING;
           flusher.flushCheckpoint(range, this::startMerge);
         }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class EvictionQueue {
   private final List<Set<SessionOutcomes>> queuesBySizeClass =
       Stream.<Set<SessionOutcomes>>generate(LinkedHashSet::new).limit(Long.SIZE).toList();
+  private long totalBytes;
 
   /** Follows a change of {@code outcomes}, which had {@code oldBytes}, or 0 if they are new. */
   void update(SessionOutcomes outcomes, long oldBytes, long nowMillis) {
@@ -30,14 +31,24 @@ final class EvictionQueue {
       outcomes.queuedSequence = firstSequence;
       outcomes.queuedMillis = nowMillis;
     }
+    totalBytes += newBytes - oldBytes;
     if (isRenewed || getQueue(oldBytes) != getQueue(newBytes)) {
-      remove(outcomes, oldBytes);
+      getQueue(oldBytes).remove(outcomes);
       getQueue(newBytes).add(outcomes);
     }
   }
 
   void remove(SessionOutcomes outcomes, long sizeBytes) {
+    totalBytes -= sizeBytes;
     getQueue(sizeBytes).remove(outcomes);
+  }
+
+  long getTotalBytes() {
+    return totalBytes;
+  }
+
+  List<SessionOutcomes> listOutcomes() {
+    return queuesBySizeClass.stream().flatMap(Set::stream).toList();
   }
 
   /**

@@ -6,6 +6,8 @@ import io.micrometer.core.instrument.Counter;
 import io.rowshard.runtime.CoalescedTask;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.server.admission.MemoryPool;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,21 +17,42 @@ import java.util.function.LongSupplier;
 /**
  * Shares the session pool among high-water marks, outcomes, and the ranges being restored.
  *
- * <p>A mark is never evicted, since its loss could apply a mutation twice. Outcomes get half of the
- * pool, and are evicted when their memory is needed, so that no client can lock out another.
+ * <p>A mark is never evicted, since its loss could apply a mutation twice. When memory is needed,
+ * marks beyond half of the pool are spilled to checkpoints. Outcomes get the other half, and are
+ * evicted when their memory is needed, so that no client can lock out another.
  */
 public final class SessionMemory {
   /** A table may double, which takes twice its size, and must then leave as much free. */
   private static final int TABLE_HEADROOM_FACTOR = 4;
 
+  /** Spills free one part in this many of the pool beyond what is needed. */
+  private static final int SPILL_HEADROOM_DIVISOR = 16;
+
   private final EventLoop loop;
   private final CoalescedTask poller;
   private final MemoryPool pool;
   private final Counter evictions;
-  private final EvictionQueue evictionQueue = new EvictionQueue();
+  private final EvictionPolicy evictionPolicy = new EvictionPolicy();
   private final Set<Reservation> waitingReservations = new LinkedHashSet<>();
+
+  /** Of the sessions that have outcomes in any range. Not iterated. */
+  private final Object2LongOpenHashMap<SessionId> outcomeBytesBySession =
+      new Object2LongOpenHashMap<>();
+
+  /**
+   * The highest deadline of an outcome whose eviction raised its range's floor, by 16 bits of its
+   * session's random ID, which bounds this map. A collision can only make a resolve unknown.
+   */
+  private final Int2LongOpenHashMap evictionFloorsMillis = new Int2LongOpenHashMap();
+
+  private long tableBytes;
   private long outcomeBytes;
   private int grantedReservationCount;
+
+  /** The free memory that spills are to reach, or 0. */
+  private long targetFreeBytes;
+
+  private Runnable shortageListener = () -> {};
 
   /** Counts in {@code evictions} each time that a session loses its outcomes in a range. */
   public SessionMemory(EventLoop loop, MemoryPool pool, Counter evictions) {
@@ -39,9 +62,48 @@ public final class SessionMemory {
     this.evictions = evictions;
   }
 
-  /** Returns whether {@code range} may add a session, or be copied by a split. */
+  /** Sets the task that schedules a call of {@link #updateSpillTarget}. */
+  public void setShortageListener(Runnable listener) {
+    shortageListener = listener;
+  }
+
+  /** Returns how many bytes of marks remain to be spilled. At 0, the shortage has ended. */
+  public long updateSpillTarget() {
+    long missingBytes = Math.min(getExcessTableBytes(), targetFreeBytes - pool.getFreeBytes());
+    if (missingBytes <= 0) {
+      targetFreeBytes = 0;
+    }
+    return Math.max(0, missingBytes);
+  }
+
+  /** Returns whether {@code range} may add a session. A free slot need not wait for spills. */
   public boolean admitsSession(RangeSessions range) {
-    return evictUntilFree(TABLE_HEADROOM_FACTOR * range.getTableBytes());
+    return admitsDoubling(range) || (!range.isTableFull() && getExcessTableBytes() > 0);
+  }
+
+  /** Returns whether the table of {@code range} may grow, or be copied by a split. */
+  public boolean admitsDoubling(RangeSessions range) {
+    long requiredBytes = TABLE_HEADROOM_FACTOR * range.getTableBytes();
+    return requiredBytes + range.getTableBytes() <= pool.getLimitBytes()
+        && evictUntilFree(requiredBytes);
+  }
+
+  /**
+   * Returns whether reloads of spilled marks may {@link #reserve} {@code sizeBytes}. They leave the
+   * memory that an outcome of any size needs, or the writes that wait for them could be refused
+   * until the next spill. If no spill can free that, a single reload proceeds anyway.
+   */
+  public boolean admitsReload(long sizeBytes, boolean isOnlyReload) {
+    long requiredBytes = sizeBytes + getMaxOutcomeBytes() / 2;
+    return !tryRequestSpill(requiredBytes)
+        && (isOnlyReload || requiredBytes <= pool.getFreeBytes());
+  }
+
+  /** Makes the outcomes of a session the last to be evicted, until the claim expires. */
+  public void claimOutcomes(SessionId id) {
+    if (outcomeBytesBySession.containsKey(id)) {
+      evictionPolicy.renewClaim(id, getNowMillis());
+    }
   }
 
   /**
@@ -49,16 +111,30 @@ public final class SessionMemory {
    * must leave as much free as it then holds in {@code range}, so large consumers wait first.
    */
   public boolean admitsOutcome(RangeSessions range, SessionId id, long dataBytes) {
+    return admitsOutcome(() -> range.getOutcomeBytes(id), dataBytes);
+  }
+
+  private boolean admitsOutcome(LongSupplier heldBytes, long dataBytes) {
     // The cap lets an outcome of any size be admitted.
     long addedBytes =
         Math.min(RetainedOutcome.computeMemoryBytes(dataBytes), getMaxOutcomeBytes() / 4);
     // The requirement falls if the session's own outcomes are evicted.
-    LongSupplier requiredBytes = () -> 2 * (range.getOutcomeBytes(id) + addedBytes);
-    return requiredBytes.getAsLong() <= pool.getFreeBytes() + outcomeBytes
+    LongSupplier requiredBytes = () -> 2 * (heldBytes.getAsLong() + addedBytes);
+    return !tryRequestSpill(requiredBytes.getAsLong())
+        && requiredBytes.getAsLong() <= pool.getFreeBytes() + outcomeBytes
         && evictUntil(
             () ->
                 requiredBytes.getAsLong()
                     <= Math.min(pool.getFreeBytes(), getMaxOutcomeBytes() - outcomeBytes));
+  }
+
+  /**
+   * Like {@link #admitsOutcome}, for returned cells, which may be far larger than {@code
+   * dataBytes}. One result in each range could fill the pool, so what the session holds in all
+   * ranges counts.
+   */
+  public boolean admitsReturnedCells(SessionId id, long dataBytes) {
+    return admitsOutcome(() -> outcomeBytesBySession.getLong(id), dataBytes);
   }
 
   /**
@@ -79,6 +155,7 @@ public final class SessionMemory {
 
   /** Evicts the outcomes that restores have added beyond their limit, and grants reservations. */
   public void poll() {
+    evictionPolicy.expireClaims(getNowMillis());
     boolean areOutcomesWithinLimit = evictUntil(() -> outcomeBytes <= getMaxOutcomeBytes());
     for (Reservation reservation : List.copyOf(waitingReservations)) {
       // One restore at a time may exceed the pool, so that new sessions cannot starve it.
@@ -91,36 +168,76 @@ public final class SessionMemory {
     }
   }
 
+  void recordEviction(SessionId id, long deadlineMillis) {
+    evictionFloorsMillis.put(
+        (short) id.low(), Math.max(getEvictionFloorMillis(id), deadlineMillis));
+  }
+
+  long getEvictionFloorMillis(SessionId id) {
+    return evictionFloorsMillis.get((short) id.low());
+  }
+
   void resizeTable(long oldBytes, long newBytes) {
     pool.resize(oldBytes, newBytes);
+    tableBytes += newBytes - oldBytes;
+    if (newBytes < oldBytes) {
+      schedulePoll();
+    }
   }
 
   /** Follows a change of {@code outcomes}, which had {@code oldBytes}, or 0 if they are new. */
   void updateOutcomes(SessionOutcomes outcomes, long oldBytes) {
     pool.resize(oldBytes, outcomes.getMemoryBytes());
-    outcomeBytes += outcomes.getMemoryBytes() - oldBytes;
-    evictionQueue.update(outcomes, oldBytes, getNowMillis());
+    addOutcomeBytes(outcomes.id, outcomes.getMemoryBytes() - oldBytes);
+    evictionPolicy.updateOutcomes(outcomes, oldBytes, getNowMillis());
   }
 
   void removeOutcomes(SessionOutcomes outcomes) {
     pool.release(outcomes.getMemoryBytes());
-    outcomeBytes -= outcomes.getMemoryBytes();
-    evictionQueue.remove(outcomes, outcomes.getMemoryBytes());
+    addOutcomeBytes(outcomes.id, -outcomes.getMemoryBytes());
+    evictionPolicy.removeOutcomes(outcomes);
+  }
+
+  private void addOutcomeBytes(SessionId id, long addedBytes) {
+    outcomeBytes += addedBytes;
+    if (outcomeBytesBySession.addTo(id, addedBytes) + addedBytes == 0) {
+      outcomeBytesBySession.removeLong(id);
+    }
+  }
+
+  private long getExcessTableBytes() {
+    return tableBytes - (pool.getLimitBytes() - getMaxOutcomeBytes());
+  }
+
+  /**
+   * Requests spills and returns true, if {@code sizeBytes} are not free and marks are the cause.
+   */
+  private boolean tryRequestSpill(long sizeBytes) {
+    if (sizeBytes <= pool.getFreeBytes() || getExcessTableBytes() <= 0) {
+      return false;
+    }
+    long requestedBytes = sizeBytes + pool.getLimitBytes() / SPILL_HEADROOM_DIVISOR;
+    if (requestedBytes > targetFreeBytes) {
+      targetFreeBytes = requestedBytes;
+      shortageListener.run();
+    }
+    return true;
   }
 
   private long getMaxOutcomeBytes() {
     return pool.getLimitBytes() / 2;
   }
 
-  /** Evicts nothing if even the memory of all outcomes is less than what is missing. */
+  /** Evicts nothing while marks can be spilled, or if all outcomes hold less than is missing. */
   private boolean evictUntilFree(long sizeBytes) {
-    return sizeBytes <= pool.getFreeBytes() + outcomeBytes
+    return !tryRequestSpill(sizeBytes)
+        && sizeBytes <= pool.getFreeBytes() + outcomeBytes
         && evictUntil(() -> sizeBytes <= pool.getFreeBytes());
   }
 
   private boolean evictUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
-      SessionOutcomes victim = evictionQueue.findVictim(getNowMillis());
+      SessionOutcomes victim = evictionPolicy.findVictim(getNowMillis());
       if (victim == null) {
         return false;
       }

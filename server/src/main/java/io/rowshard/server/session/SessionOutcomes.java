@@ -26,6 +26,9 @@ final class SessionOutcomes {
   long queuedSequence;
   long queuedMillis;
 
+  /** Maintained by {@link EvictionPolicy}. */
+  boolean isClaimed;
+
   private final ArrayList<RetainedOutcome> outcomes = new ArrayList<>(1);
   private long memoryBytes;
   private long encodedBytes;

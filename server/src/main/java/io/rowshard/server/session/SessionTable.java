@@ -44,8 +44,8 @@ final class SessionTable {
    * Sets a session's highest sequence, adding the session if it is absent, and returns its slot.
    */
   int add(SessionId id, long highestSequence) {
-    if (4 * sessionCount >= 3 * getSlotCount()) {
-      resize(2 * getSlotCount());
+    if (isFull() && find(id) == ABSENT) {
+      growIfFull();
     }
     int slot = probeForSlot(id.high(), id.low());
     if (!isUsed(slot)) {
@@ -76,6 +76,33 @@ final class SessionTable {
     if (8 * sessionCount < getSlotCount() && getSlotCount() > MIN_SLOT_COUNT) {
       resize(Math.max(MIN_SLOT_COUNT, 4 * Integer.highestOneBit(sessionCount)));
     }
+  }
+
+  /** Returns whether a further session would double the table. */
+  boolean isFull() {
+    return 4 * sessionCount >= 3 * getSlotCount();
+  }
+
+  void growIfFull() {
+    if (isFull()) {
+      resize(2 * getSlotCount());
+    }
+  }
+
+  void shrinkToFit() {
+    int slotCount = computeSlotCount(sessionCount);
+    if (slotCount < getSlotCount()) {
+      resize(slotCount);
+    }
+  }
+
+  /** Returns the size of the smallest table with {@code sessionCount} sessions. */
+  static long computeMemoryBytes(int sessionCount) {
+    return (long) Long.BYTES * FIELD_COUNT * computeSlotCount(sessionCount);
+  }
+
+  private static int computeSlotCount(int sessionCount) {
+    return Math.max(MIN_SLOT_COUNT, HashCommon.arraySize(sessionCount, 0.75f));
   }
 
   boolean isUsed(int slot) {

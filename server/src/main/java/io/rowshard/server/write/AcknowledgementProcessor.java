@@ -3,6 +3,7 @@ package io.rowshard.server.write;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
+import io.rowshard.protocol.proto.ClaimOutcomesRequest;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -14,23 +15,27 @@ import io.rowshard.server.admission.Task;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.session.RangeSessions;
+import io.rowshard.server.session.SequenceInterval;
 import io.rowshard.server.session.SessionId;
+import io.rowshard.server.session.SessionMemory;
 import java.util.Comparator;
 import java.util.List;
 
 /**
  * Drops the outcomes that a client acknowledges outside a batch, or the session that it releases,
  * in all open ranges. Each drop is logged, or a recovery would restore state that no client
- * acknowledges again.
+ * acknowledges again. A range whose marks are spilled can log nothing, so it keeps the mark, and
+ * drops the outcomes only from the heap.
  */
 public final class AcknowledgementProcessor {
-  private static final long NO_ROWS = 0;
+  static final long NO_ROWS = 0;
 
   private final EventLoop loop;
   private final Admission admission;
   private final RangeTable ranges;
   private final GroupCommitter groups;
   private final Flusher flusher;
+  private final SessionMemory sessionMemory;
   private final long groupIntervalNanos;
 
   /** Stands for the range of each task, since an acknowledgement has none. */
@@ -42,12 +47,14 @@ public final class AcknowledgementProcessor {
       RangeTable ranges,
       GroupCommitter groups,
       Flusher flusher,
+      SessionMemory sessionMemory,
       long groupIntervalNanos) {
     this.loop = loop;
     this.admission = admission;
     this.ranges = ranges;
     this.groups = groups;
     this.flusher = flusher;
+    this.sessionMemory = sessionMemory;
     this.groupIntervalNanos = groupIntervalNanos;
   }
 
@@ -63,6 +70,15 @@ public final class AcknowledgementProcessor {
     }
     ClientAccount client = admission.getAccount(responder.getPeer());
     admission.getWriteScheduler().submit(new Acknowledgement(client, request, responder));
+  }
+
+  public void handleClaim(ClaimOutcomesRequest request, Responder<Empty> responder) {
+    sessionMemory.claimOutcomes(new SessionId(request.getSessionHigh(), request.getSessionLow()));
+    if (request.getRangeIdsList().stream().allMatch(rangeId -> ranges.find(rangeId) != null)) {
+      responder.respond(Empty.getDefaultInstance());
+    } else {
+      responder.fail(Code.WRONG_OWNER, "the server does not own all of range_ids");
+    }
   }
 
   private final class Acknowledgement extends Task {
@@ -102,16 +118,20 @@ public final class AcknowledgementProcessor {
         return;
       }
       RangeSessions sessions = range.getSessions();
-      if (releasesSession && hasOnlyAcknowledgedWrites(sessions)) {
-        appendRecord(range, MutationRecord.RELEASED);
+      List<SequenceInterval> laterIntervals =
+          sessions.findAcknowledgedIntervals(sessionId, acknowledgedBelow, unknownSequences);
+      if (releasesSession && sessions.hasUsableMarks() && hasOnlyAcknowledgedWrites(sessions)) {
+        appendRecord(range, MutationRecord.RELEASED, List.of());
         sessions.releaseSession(sessionId);
         groups.finishRecord();
-      } else if (sessions.acknowledgeOutcomes(sessionId, acknowledgedBelow, unknownSequences)) {
+      } else if (sessions.acknowledgeOutcomes(sessionId, acknowledgedBelow, unknownSequences)
+          && sessions.hasUsableMarks()) {
         appendRecord(
             range,
             unknownSequences.length == 0
                 ? acknowledgedBelow
-                : Math.min(acknowledgedBelow, unknownSequences[0]));
+                : Math.min(acknowledgedBelow, unknownSequences[0]),
+            laterIntervals);
         groups.finishRecord();
       }
     }
@@ -121,9 +141,11 @@ public final class AcknowledgementProcessor {
       return highestSequence > 0 && highestSequence < acknowledgedBelow;
     }
 
-    private void appendRecord(Range range, long loggedBelow) {
+    private void appendRecord(
+        Range range, long loggedBelow, List<SequenceInterval> laterIntervals) {
       int recordBytes =
-          MutationRecord.appendAcknowledgement(groups.getGroup(), range, sessionId, loggedBelow);
+          MutationRecord.appendAcknowledgement(
+              groups.getGroup(), range, sessionId, loggedBelow, laterIntervals);
       flusher.addRecord(range, recordBytes, NO_ROWS);
     }
 

@@ -71,6 +71,47 @@ final class RangeSessionsTest {
     assertThat(sessions.hasAllOutcomes(DEADLINE)).isTrue();
   }
 
+  @Property(tries = 200, seed = "1")
+  void loggedIntervalsDropTheSameOutcomesAsTheAcknowledgement(@ForAll long seed)
+      throws IOException {
+    Random random = new Random(seed);
+    long[] sequences = random.longs(12, 2, 30).sorted().distinct().toArray();
+    long[] unknownSequences = random.longs(1 + random.nextInt(8), 1, 30).sorted().toArray();
+    long acknowledgedBelow = random.nextInt(32);
+    RangeSessions live = createSessions(sequences);
+    RangeSessions replayed = createSessions(sequences);
+
+    replayed.acknowledgeOutcomes(
+        CLIENT, Math.min(acknowledgedBelow, unknownSequences[0]), new long[0]);
+    replayed.acknowledgeIntervals(
+        CLIENT, live.findAcknowledgedIntervals(CLIENT, acknowledgedBelow, unknownSequences));
+    live.acknowledgeOutcomes(CLIENT, acknowledgedBelow, unknownSequences);
+
+    assertThat(replayed.createCheckpoint()).isEqualTo(live.createCheckpoint());
+  }
+
+  @Test
+  void replaysStoredLogRecordWithAcknowledgedIntervals() throws IOException {
+    byte[] stored =
+        HexFormat.of()
+            .parseHex(
+                "00000061000000000000000700000001" // length, rangeId, epoch
+                    + "00000000000000010000000000000002" // sessionId
+                    + "000000000000000600000000000fb770" // sequence, deadlineMillis
+                    + "000000000000000300000000" // acknowledgedBelow, redoLength
+                    + "000000000000000600000000000fb7700300000010" // an outcome of kind 3
+                    + "00000000000000040000000000000006");
+    RangeSessions sessions = createSessions(2, 3, 4, 5, 6);
+
+    assertThat(MutationRecord.replay(List.of(Unpooled.wrappedBuffer(stored)), sessions, START))
+        .isEmpty();
+
+    assertThat(
+            LongStream.rangeClosed(1, 6)
+                .filter(sequence -> sessions.findOutcome(CLIENT, sequence) != null))
+        .containsExactly(3L, 6L);
+  }
+
   @Test
   void unacknowledgedOutcomeLastsTenMinutesAndThenRaisesFloor() throws IOException {
     RangeSessions sessions = createSessions(2);

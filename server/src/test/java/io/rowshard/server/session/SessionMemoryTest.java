@@ -1,6 +1,7 @@
 package io.rowshard.server.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.rowshard.protocol.client.WriteOutcome;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 final class SessionMemoryTest {
   private static final int LIMIT_BYTES = 1 << 20;
@@ -96,6 +99,43 @@ final class SessionMemoryTest {
   }
 
   @Test
+  void claimedOutcomesOutlastOthersUntilTheClaimExpires() throws IOException {
+    RangeSessions range = addRange(new byte[0]);
+    assertThat(tryAddOutcome(range, CLIENT, 20_000)).isTrue();
+    memory.claimOutcomes(CLIENT);
+    for (int round = 0; round < 3; round++) {
+      simulation.runFor(MIN_RETENTION);
+      memory.poll();
+      assertThat(fillWithOutcomes(range, 10_000)).isPositive();
+    }
+    assertThat(range.findOutcome(CLIENT, 1).outcome()).isEqualTo(WriteOutcome.SAVED);
+
+    simulation.runFor(Duration.ofMillis(EvictionPolicy.CLAIM_DURATION_MILLIS));
+    memory.poll();
+    fillWithOutcomes(range, 10_000);
+    assertThat(range.findOutcome(CLIENT, 1).outcome()).isEqualTo(WriteOutcome.UNKNOWN);
+  }
+
+  @Test
+  void claimedOutcomesLockOutNoOtherClient() throws IOException {
+    RangeSessions range = addRange(new byte[0]);
+    int claimCount = fillWithOutcomes(range, 10_000);
+    for (int index = 1; index <= claimCount; index++) {
+      memory.claimOutcomes(new SessionId(1, index));
+    }
+    simulation.runFor(MIN_RETENTION);
+    assertThat(fillWithOutcomes(range, 10_000)).isGreaterThan(claimCount / 3);
+  }
+
+  @Test
+  void returnedCellsInManyRangesLeaveMemoryForOtherClients() throws IOException {
+    while (memory.admitsReturnedCells(CLIENT, 8)) {
+      assertThat(tryAddOutcome(addRange(new byte[0]), CLIENT, 10_000)).isTrue();
+    }
+    assertThat(fillWithOutcomes(ranges.get(0), 10_000)).isGreaterThan(ranges.size());
+  }
+
+  @Test
   void evictionOfTheRequestersOwnOutcomesSparesThoseOfOthers() throws IOException {
     RangeSessions range = addRange(new byte[0]);
     assertThat(tryAddOutcome(range, CLIENT, 8)).isTrue();
@@ -127,6 +167,12 @@ final class SessionMemoryTest {
     fillWithOutcomes(ranges.get(1), 8);
     assertThat(range.findOutcome(CLIENT, 1)).isNull();
     assertThat(range.hasAllOutcomes(DEADLINE_MILLIS)).isFalse();
+    assertThat(range.hasAllOutcomes(CLIENT, DEADLINE_MILLIS)).isFalse();
+    assertThat(range.hasAllOutcomes(createSessionId(), DEADLINE_MILLIS)).isTrue();
+    assertThat(
+            addRange(range.createCheckpoint()).hasAllOutcomes(createSessionId(), DEADLINE_MILLIS))
+        .as("a checkpoint does not name the evicted sessions")
+        .isFalse();
     assertThat(range.getHighestSequence(CLIENT)).isEqualTo(2);
   }
 
@@ -147,6 +193,18 @@ final class SessionMemoryTest {
           .forEach(range -> range.advanceSession(createSessionId(), 1, DEADLINE_MILLIS, NOW));
     }
     assertThat(pool.getUsedBytes()).isBetween(LIMIT_BYTES * 9L / 10, (long) LIMIT_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The marks of a range are reloaded as a whole, so they must fit in the pool",
+      withExceptions = MultipleFailuresError.class)
+  void marksOfOneRangeLockOutNoNewClient() throws IOException {
+    RangeSessions range = addRange(new byte[0]);
+    for (int index = 0; index < 10_000 && memory.admitsSession(range); index++) {
+      range.advanceSession(createSessionId(), 1, DEADLINE_MILLIS, NOW);
+    }
+    assertSoftly(softly -> softly.assertThat(memory.admitsSession(range)).isTrue());
   }
 
   @Test

@@ -86,8 +86,10 @@ final class WriteProcessorTest {
         new Flusher(
             loop, 256 << 20, budget.memtableBytes(), Long.MAX_VALUE, () -> 0, groups, log, metrics);
     sessionMemory = new SessionMemory(loop, budget.sessions(), metrics.outcomeEvictions);
+    MarkSpiller spiller =
+        new MarkSpiller(loop, () -> NOW, ranges, sessionMemory, flusher, metrics, () -> {});
     writeAdmission =
-        new WriteAdmission(admission, groups, sessionMemory, flusher, loop.getRandom());
+        new WriteAdmission(admission, groups, sessionMemory, spiller, flusher, loop.getRandom());
     pendingRecords =
         new PendingRecords(loop, server.getNetwork().getAllocator(), budget.pending(), () -> NOW);
     WriteProcessor processor =

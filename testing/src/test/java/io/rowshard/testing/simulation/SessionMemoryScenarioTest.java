@@ -42,9 +42,6 @@ final class SessionMemoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Session marks leave no memory for a failover",
-      withExceptions = MultipleFailuresError.class)
   void rangesOfAFailedServerOpenBesideTheMarksOfLiveClients() {
     // The marks of 30 clients take 3 KiB in each range, and 360 KiB on each server.
     List<byte[]> keys = createKeys(120 * SERVER_COUNT);
@@ -62,9 +59,6 @@ final class SessionMemoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The marks of crashed clients fill the session pool until their deadlines",
-      withExceptions = MultipleFailuresError.class)
   void newClientWritesAfterManyClientsHaveCrashed() {
     // The 49th client doubles the marks' 3 KiB in each range, which exceeds the pool.
     List<byte[]> keys = createKeys(100 * SERVER_COUNT);
@@ -76,9 +70,6 @@ final class SessionMemoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A client acknowledges large results as late as small ones",
-      withExceptions = MultipleFailuresError.class)
   void largeResultsOfOneClientDoNotDelayTheIncrementsOfAnother() {
     List<byte[]> keys = createKeys(20 * SERVER_COUNT);
     steps.createTable(LOADED_TABLE, keys);
@@ -100,9 +91,6 @@ final class SessionMemoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replay restores acknowledged outcomes, which evict the unresolved ones",
-      withExceptions = MultipleFailuresError.class)
   void unknownWritesAreResolvedAfterLaterIncrementsAndARestart() {
     List<byte[]> keys = createKeys(8 * SERVER_COUNT, LONG_KEY_BYTES);
     steps.createTable(LOADED_TABLE, keys);
@@ -121,9 +109,6 @@ final class SessionMemoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Eviction does not prefer the outcomes of crashed clients",
-      withExceptions = MultipleFailuresError.class)
   void unknownWritesAreResolvedAfterOtherClientsHaveCrashed() {
     List<byte[]> keys = createKeys(20, LONG_KEY_BYTES);
     steps.createTable(LOADED_TABLE, keys.subList(0, 1));
@@ -131,6 +116,86 @@ final class SessionMemoryScenarioTest {
 
     runCrashingClients(60, keys.subList(0, 10), SessionMemoryScenarioTest::createRowIncrement);
 
+    assertAllAreResolved(failures);
+  }
+
+  @Test
+  void idleClientClaimsItsOutcomesAtTheNextOwner() {
+    List<byte[]> keys = createKeys(20, LONG_KEY_BYTES);
+    steps.createTable(LOADED_TABLE, keys.subList(0, 1));
+    List<WriteException> failures = createUnknownIncrements(keys);
+    for (Node server : scenario.cluster.getServers()) {
+      server.kill();
+      simulation.runFor(Duration.ofSeconds(10));
+      server.start();
+      simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    runCrashingClients(60, keys.subList(0, 10), SessionMemoryScenarioTest::createRowIncrement);
+
+    assertThat(scenario.getCount("server.session.evictions")).isPositive();
+    assertAllAreResolved(failures);
+  }
+
+  @Test
+  void replayRestoresNoOutcomeThatWasAcknowledgedAfterAnUnknownWrite() {
+    List<byte[]> keys = createKeys(8 * SERVER_COUNT, LONG_KEY_BYTES);
+    steps.createTable(LOADED_TABLE, keys);
+    createUnknownIncrements(keys);
+    for (int batch = 0; batch < 70; batch++) {
+      steps.saveRows(keys, SessionMemoryScenarioTest::createRowIncrement);
+    }
+    scenario.clientMachine.findProcess().kill();
+
+    steps.stopServers(scenario.cluster.getServers());
+    scenario.cluster.getServers().forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(scenario.getCount("server.session.evictions")).isZero();
+  }
+
+  @Test
+  void concurrentLargeResultsAreAcknowledgedInsteadOfEvicted() {
+    List<byte[]> keys = createKeys(40 * SERVER_COUNT);
+    steps.createTable(LOADED_TABLE, keys);
+    steps.saveRandomRows(LOADED_TABLE, keys, 8 << 10);
+
+    steps.saveRows(
+        keys, key -> new Append(LOADED_TABLE, key).add("value", new byte[1]).returnCells());
+
+    assertThat(scenario.getCount("server.session.evictions")).isZero();
+  }
+
+  @Test
+  void lostWriteIsResolvedAfterSmallOutcomesOfCrashedClientsAreEvicted() {
+    List<byte[]> keys = createKeys(30 * SERVER_COUNT);
+    steps.createTable(LOADED_TABLE, keys);
+    scenario.interceptRequests();
+    WriteException failure =
+        scenario.awaitFailure(scenario.client.write(createRowIncrement(keys.get(0))));
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    scenario.network.setFrameFilter(null);
+
+    runCrashingClients(30, keys, SessionMemoryScenarioTest::createRowIncrement);
+
+    assertThat(scenario.getCount("server.session.evictions")).isPositive();
+    assertThat(simulation.await(scenario.client.resolve(failure)))
+        .isEqualTo(WriteStatus.NOT_APPLIED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A server cannot tell a client that is cut off from one that has crashed",
+      withExceptions = MultipleFailuresError.class)
+  void unknownWritesAreResolvedAfterOtherClientsHaveCrashedDuringAPartition() {
+    List<byte[]> keys = createKeys(20, LONG_KEY_BYTES);
+    steps.createTable(LOADED_TABLE, keys.subList(0, 1));
+    List<WriteException> failures = createUnknownIncrements(keys);
+    scenario.blockReplies();
+
+    runCrashingClients(60, keys.subList(0, 10), SessionMemoryScenarioTest::createRowIncrement);
+
+    scenario.dropRepliesAndHeal();
     assertAllAreResolved(failures);
   }
 

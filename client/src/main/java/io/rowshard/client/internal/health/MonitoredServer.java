@@ -69,7 +69,12 @@ public final class MonitoredServer {
     return channel != null && !state.needsProbe();
   }
 
-  /** Returns the channel of a server that {@link #acceptsRequests}. */
+  /** Returns false for the owner of unassigned ranges. */
+  public boolean hasChannel() {
+    return channel != null;
+  }
+
+  /** Returns the channel of a server that {@link #hasChannel}. */
   public RpcChannel getChannel() {
     return requireNonNull(channel);
   }

@@ -4,9 +4,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
 import io.rowshard.protocol.rpc.RpcChannel;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -18,6 +23,9 @@ import java.util.UUID;
 final class AcknowledgementSender {
   /** About 2,500 increments of one column share a request. */
   private static final int MAX_UNACKNOWLEDGED_BYTES = 256 << 10;
+
+  /** Bounds the work and the size of an acknowledgement that does not wait for pending writes. */
+  private static final int MAX_SKIPPED_WRITE_COUNT = 1 << 16;
 
   /** An estimate of a server's memory for an outcome, apart from its values. */
   private static final int OUTCOME_OVERHEAD_BYTES = 96;
@@ -65,6 +73,44 @@ final class AcknowledgementSender {
     if (server.unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES) {
       scheduleAcknowledgement(server);
     }
+  }
+
+  /**
+   * Counts the results of an applied {@code reply}, which may be far larger than their mutations.
+   * They are also acknowledged if a compound is refused, since it may need their memory.
+   */
+  void recordReply(WriteCall call, WriteReply reply) {
+    ServerQueue server = call.server;
+    boolean isCompoundRefused = false;
+    for (int index = 0; index < call.writes.size(); index++) {
+      WriteOutcome outcome = reply.getOutcome(index);
+      if (outcome.isSaved()) {
+        server.receivedResultBytes += reply.getPayloadLength(index);
+      }
+      isCompoundRefused |=
+          outcome == WriteOutcome.RETRY && call.writes.get(index).type == MutationType.COMPOUND;
+    }
+    if (server.receivedResultBytes >= (isCompoundRefused ? 1 : MAX_UNACKNOWLEDGED_BYTES)) {
+      acknowledgeFinishedWrites(server);
+    }
+  }
+
+  /** Lists the pending writes as unknown, since any of them may be applied before this request. */
+  private void acknowledgeFinishedWrites(ServerQueue server) {
+    List<Long> keptSequences = new ArrayList<>(ledger.listUnknownSequences());
+    long lastSequence = highestSequence;
+    int skippedCount = 0;
+    for (PendingWrite write = ledger.getOldest();
+        write != null && write.sequence <= lastSequence;
+        write = write.next) {
+      if (++skippedCount > MAX_SKIPPED_WRITE_COUNT) {
+        lastSequence = write.sequence - 1;
+      } else if (write.type.isReadModifyWrite()) {
+        keptSequences.add(write.sequence);
+      }
+    }
+    Collections.sort(keptSequences);
+    sendRequest(server, createRequest(lastSequence).addAllUnknownSequences(keptSequences).build());
   }
 
   /**
@@ -117,6 +163,7 @@ final class AcknowledgementSender {
   private void sendRequest(ServerQueue server, AcknowledgeRequest request) {
     RpcChannel channel = server.health.getChannel();
     if (channel.isOpen()) {
+      server.receivedResultBytes = 0;
       channel.call(Methods.ACKNOWLEDGE, request, context.deliveryTimeoutNanos());
     }
   }

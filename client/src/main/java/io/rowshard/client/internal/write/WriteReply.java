@@ -207,7 +207,7 @@ final class WriteReply {
     return entryOffsets[index] + WriteOutcome.ENTRY_HEADER_BYTES;
   }
 
-  private int getPayloadLength(int index) {
+  int getPayloadLength(int index) {
     return body.getInt(entryOffsets[index] + PAYLOAD_LENGTH_OFFSET);
   }
 }

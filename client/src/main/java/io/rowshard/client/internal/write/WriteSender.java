@@ -45,6 +45,7 @@ final class WriteSender {
   private final Runnable stepRequester;
   private final UUID session;
   private final AcknowledgementSender acknowledgements;
+  private final ClaimSender claims;
   private final Map<@Nullable Address, ServerQueue> servers = new LinkedHashMap<>();
   private final ArrayDeque<ServerQueue> changedServers = new ArrayDeque<>();
   private final ObjectLinkedOpenHashSet<ServerQueue> lingeringServers =
@@ -72,6 +73,7 @@ final class WriteSender {
     outcomes = new OutcomeProcessor(context, cluster, ledger, stalls);
     this.session = session;
     acknowledgements = new AcknowledgementSender(context, ledger, session, servers.values());
+    claims = new ClaimSender(context, cluster.locator(), ledger, session);
   }
 
   /** Returns the queue of a server. That of ID 0, the owner of unassigned ranges, never sends. */
@@ -116,6 +118,7 @@ final class WriteSender {
 
   /** Sends what is due on each server whose state changed, and sets its timer. */
   void sendDueRequests(long nowNanos) {
+    claims.startRenewals();
     for (ServerQueue server; (server = changedServers.poll()) != null; ) {
       server.isChanged = false;
       server.timer.runBy(server.getWakeUpNanos(nowNanos));
@@ -148,6 +151,7 @@ final class WriteSender {
   /** Releases the session on the servers, and stops the timers. All writes must have finished. */
   void close() {
     acknowledgements.close();
+    claims.close();
     servers.values().forEach(server -> server.timer.close());
   }
 
@@ -274,11 +278,16 @@ final class WriteSender {
     cluster.channels().recordReply(call.server.health.getChannel());
     cluster.clock().addSample(reply.clusterTimeMillis, latencyNanos);
     outcomes.applyReply(call, reply, nowNanos);
+    acknowledgements.recordReply(call, reply);
   }
 
   private void handleFailure(WriteCall call, IOException failure) {
     outcomes.applyFailure(call, failure, finishCall(call));
     call.server.health.recordFailure(failure);
+    if (RpcException.getCode(failure) == Code.TIMEOUT && call.server.health.getChannel().isOpen()) {
+      // The responses to claims or reads have kept the connection, so its loss causes no poll.
+      cluster.locator().watchMap(call.sendNanos);
+    }
   }
 
   /** Returns the current time. */
