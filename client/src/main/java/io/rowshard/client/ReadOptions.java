@@ -45,6 +45,7 @@ public final class ReadOptions {
   private final long startMillis;
   private final long endMillis;
   private final int columnLimit;
+  private final boolean isLimitPerFamily;
   private final boolean isReversed;
   private final long rowLimit;
   private final ImmutableList<Condition> exclusions;
@@ -57,6 +58,7 @@ public final class ReadOptions {
         Long.MAX_VALUE,
         Integer.MAX_VALUE,
         false,
+        false,
         Long.MAX_VALUE,
         ImmutableList.of());
   }
@@ -67,6 +69,7 @@ public final class ReadOptions {
       long startMillis,
       long endMillis,
       int columnLimit,
+      boolean isLimitPerFamily,
       boolean isReversed,
       long rowLimit,
       ImmutableList<Condition> exclusions) {
@@ -75,6 +78,7 @@ public final class ReadOptions {
     this.startMillis = startMillis;
     this.endMillis = endMillis;
     this.columnLimit = columnLimit;
+    this.isLimitPerFamily = isLimitPerFamily;
     this.isReversed = isReversed;
     this.rowLimit = rowLimit;
     this.exclusions = exclusions;
@@ -108,6 +112,7 @@ public final class ReadOptions {
         startMillis,
         endMillis,
         columnLimit,
+        isLimitPerFamily,
         isReversed,
         rowLimit,
         exclusions);
@@ -116,7 +121,15 @@ public final class ReadOptions {
   /** Returns each cell with its column and timestamp, but with an empty value. */
   public ReadOptions withKeysOnly() {
     return new ReadOptions(
-        columnRanges, true, startMillis, endMillis, columnLimit, isReversed, rowLimit, exclusions);
+        columnRanges,
+        true,
+        startMillis,
+        endMillis,
+        columnLimit,
+        isLimitPerFamily,
+        isReversed,
+        rowLimit,
+        exclusions);
   }
 
   /**
@@ -132,6 +145,7 @@ public final class ReadOptions {
         startMillis,
         endMillis,
         columnLimit,
+        isLimitPerFamily,
         isReversed,
         rowLimit,
         exclusions);
@@ -139,6 +153,14 @@ public final class ReadOptions {
 
   /** Returns only the first {@code columnLimit} selected cells of each row. */
   public ReadOptions withColumnLimit(int columnLimit) {
+    return withColumnLimit(columnLimit, /* isLimitPerFamily= */ false);
+  }
+
+  /**
+   * For the HBase adapter: if {@code isLimitPerFamily}, the limit applies to each set of columns
+   * that are equal up to their first colon.
+   */
+  public ReadOptions withColumnLimit(int columnLimit, boolean isLimitPerFamily) {
     checkArgument(columnLimit > 0, "columnLimit=%s must be positive", columnLimit);
     return new ReadOptions(
         columnRanges,
@@ -146,6 +168,7 @@ public final class ReadOptions {
         startMillis,
         endMillis,
         columnLimit,
+        isLimitPerFamily,
         isReversed,
         rowLimit,
         exclusions);
@@ -154,7 +177,15 @@ public final class ReadOptions {
   /** Makes a scan return the same {@code [startKey, endKey)} in descending order. */
   public ReadOptions withReversed() {
     return new ReadOptions(
-        columnRanges, isKeysOnly, startMillis, endMillis, columnLimit, true, rowLimit, exclusions);
+        columnRanges,
+        isKeysOnly,
+        startMillis,
+        endMillis,
+        columnLimit,
+        isLimitPerFamily,
+        true,
+        rowLimit,
+        exclusions);
   }
 
   /** Ends a scan after {@code rowLimit} rows. */
@@ -166,6 +197,7 @@ public final class ReadOptions {
         startMillis,
         endMillis,
         columnLimit,
+        isLimitPerFamily,
         isReversed,
         rowLimit,
         exclusions);
@@ -182,6 +214,7 @@ public final class ReadOptions {
         startMillis,
         endMillis,
         columnLimit,
+        isLimitPerFamily,
         isReversed,
         rowLimit,
         ImmutableList.<Condition>builder().addAll(exclusions).add(condition).build());
@@ -210,6 +243,10 @@ public final class ReadOptions {
 
   public int getColumnLimit() {
     return columnLimit;
+  }
+
+  public boolean isLimitPerFamily() {
+    return isLimitPerFamily;
   }
 
   public boolean isReversed() {

@@ -41,9 +41,10 @@ final class ReadPlan {
       boolean isKeysOnly,
       long startMillis,
       long endMillis,
-      int columnLimit) {
+      int columnLimit,
+      boolean isLimitPerFamily) {
     ReadOptions toOptions() {
-      ReadOptions options = ReadOptions.DEFAULT.withColumnLimit(columnLimit);
+      ReadOptions options = ReadOptions.DEFAULT.withColumnLimit(columnLimit, isLimitPerFamily);
       if (startMillis > 0 || endMillis != Long.MAX_VALUE) {
         options = options.withTimeRange(startMillis, endMillis);
       }
@@ -110,12 +111,15 @@ final class ReadPlan {
     acceptsEveryRow = isSelectionExact && pushdown.acceptsEveryRow();
     filterSeesSelection = isSelectionExact && scan.getMaxResultsPerColumnFamily() < 0;
     int columnLimit = Integer.MAX_VALUE;
+    boolean isLimitPerFamily = false;
     if (isExistenceCheck && acceptsEveryRow) {
       columnLimit = 1;
     } else if (filterSeesSelection) {
-      columnLimit =
-          scan.hasFamilies() && haveColumnOrder(families) ? pushdown.columnLimit() : columnLimit;
-    } else if (acceptsEveryRow && scan.numFamilies() == 1) {
+      columnLimit = pushdown.columnLimit();
+      // The first cells of each family include the row's first, in any order of the families.
+      isLimitPerFamily = !scan.hasFamilies() || !haveColumnOrder(families);
+    } else if (acceptsEveryRow) {
+      isLimitPerFamily = scan.numFamilies() != 1;
       columnLimit = Math.max(1, scan.getMaxResultsPerColumnFamily());
     }
     selection =
@@ -124,7 +128,8 @@ final class ReadPlan {
             pushdown.isKeysOnly() || (isExistenceCheck && pushdown.acceptsEveryRow()),
             isTimeRangeOnServer ? timeRange.getMin() : 0,
             isTimeRangeOnServer ? timeRange.getMax() : Long.MAX_VALUE,
-            columnLimit);
+            columnLimit,
+            isLimitPerFamily);
   }
 
   Selection getSelection() {

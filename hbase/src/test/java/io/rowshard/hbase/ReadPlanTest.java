@@ -12,7 +12,6 @@ import org.apache.hadoop.hbase.filter.ColumnPaginationFilter;
 import org.apache.hadoop.hbase.filter.FirstKeyOnlyFilter;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Without a column limit, servers send the whole row, which can exceed the client's heap. */
 final class ReadPlanTest {
@@ -24,9 +23,6 @@ final class ReadPlanTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a column limit is sent only if the read names its families",
-      withExceptions = AssertionError.class)
   void serversLimitTheColumnsWithoutANamedFamily() throws IOException {
     assertColumnLimits(new Scan());
   }

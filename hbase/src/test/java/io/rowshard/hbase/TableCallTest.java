@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rowshard.cli.LocalCluster;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.FlushException;
+import io.rowshard.client.ReadOptions;
 import io.rowshard.client.RowshardClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,6 +56,8 @@ import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.filter.ColumnPaginationFilter;
+import org.apache.hadoop.hbase.filter.FirstKeyOnlyFilter;
 import org.apache.hadoop.hbase.filter.MultipleColumnPrefixFilter;
 import org.apache.hadoop.hbase.filter.SingleColumnValueFilter;
 import org.apache.hadoop.hbase.security.User;
@@ -64,6 +67,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order, outcomes, deadlines and limits of the calls of tables and mutators. */
@@ -466,6 +471,58 @@ final class TableCallTest {
 
     assertThat(Stream.of(table.get(get).rawCells()).map(CellUtil::cloneQualifier).toArray())
         .isEqualTo(get.getFamilyMap().get(FAMILY).toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8_000}) // Servers read a large row in pages.
+  void serversLimitTheColumnsOfEachFamily(int columnCount) throws IOException {
+    Table table = createTable(family -> family);
+    byte[] otherFamily = toBytes("f1"); // Only servers order it before f.
+    connection
+        .getAdmin()
+        .addColumnFamily(table.getName(), ColumnFamilyDescriptorBuilder.of(otherFamily));
+    for (byte[] key : List.of(KEY, QUALIFIER)) {
+      for (byte[] family : List.of(FAMILY, otherFamily)) {
+        Put put = new Put(key);
+        IntStream.range(0, columnCount)
+            .forEach(index -> put.addColumn(family, toBytes(index), new byte[1_000]));
+        table.put(put);
+      }
+    }
+
+    assertColumnsOfTwoRows(table, new Scan().setFilter(new FirstKeyOnlyFilter()), "f:0");
+    assertColumnsOfTwoRows(
+        table, new Scan().setFilter(new ColumnPaginationFilter(2, 1)), "f:1", "f:2");
+    assertColumnsOfTwoRows(
+        table,
+        new Scan().setMaxResultsPerColumnFamily(2).setReversed(true),
+        "f:0",
+        "f:1",
+        "f1:0",
+        "f1:1");
+    RowshardClient client =
+        ((RowshardConnection) connection).createDirectContext(table.getName()).session().client();
+    ReadOptions options = ReadOptions.DEFAULT.withColumnLimit(2, /* isLimitPerFamily= */ true);
+    assertThat(
+            client.get(table.getName().getNameAsString(), KEY, options).orElseThrow().getColumns())
+        .hasSize(4);
+  }
+
+  private static void assertColumnsOfTwoRows(Table table, Scan scan, String... expectedColumns)
+      throws IOException {
+    try (ResultScanner scanner = table.getScanner(scan)) {
+      Result[] results = scanner.next(3);
+      assertThat(results).hasSize(2);
+      for (Result result : results) {
+        assertThat(result.rawCells())
+            .extracting(
+                cell ->
+                    Bytes.toString(CellUtil.cloneFamily(cell))
+                        + ":"
+                        + Bytes.toInt(CellUtil.cloneQualifier(cell)))
+            .containsExactly(expectedColumns);
+      }
+    }
   }
 
   @Test

@@ -6,9 +6,15 @@ import io.rowshard.protocol.proto.CellSelection;
 
 /** A parsed {@link CellSelection}: what a read returns of each row. */
 public record Projection(
-    ColumnSet columns, boolean isKeysOnly, long startMillis, long endMillis, int columnLimit) {
+    ColumnSet columns,
+    boolean isKeysOnly,
+    long startMillis,
+    long endMillis,
+    int columnLimit,
+    boolean isLimitPerFamily) {
   private static final Projection WHOLE_ROWS =
-      new Projection(ColumnSet.ALL, false, Long.MIN_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE);
+      new Projection(
+          ColumnSet.ALL, false, Long.MIN_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE, false);
 
   /**
    * Throws {@link IllegalArgumentException} if the column bounds are malformed or do not ascend.
@@ -21,7 +27,8 @@ public record Projection(
             selection.getKeysOnly(),
             selection.hasStartMillis() ? selection.getStartMillis() : Long.MIN_VALUE,
             selection.hasEndMillis() ? selection.getEndMillis() : Long.MAX_VALUE,
-            selection.getColumnLimit() > 0 ? selection.getColumnLimit() : Integer.MAX_VALUE);
+            selection.getColumnLimit() > 0 ? selection.getColumnLimit() : Integer.MAX_VALUE,
+            selection.getLimitPerFamily());
   }
 
   private static ColumnSet parseColumns(ByteString encoded) {

@@ -21,7 +21,11 @@ public final class RowProjector {
   private final List<Slice> selectedVersions = new ArrayList<>();
   private final ByteBuilder output = new ByteBuilder();
   private final Slice result = new Slice();
+
+  /** The selected cells of the row, or with a limit per family, of {@link #familyPrefix}. */
   private int cellCount;
+
+  private byte[] familyPrefix = Bytes.EMPTY;
 
   /** A selected, unexpired cell below {@code overdueCutoffMillis} fails the read. */
   public RowProjector(Projection projection, long overdueCutoffMillis) {
@@ -32,7 +36,10 @@ public final class RowProjector {
   /** Returns the cells of a row whose {@code versions} are newest first. */
   public Slice projectRow(List<Slice> versions, long cutoffMillis) throws OverdueCellException {
     cellCount = 0;
-    int cellLimit = projection.hasTimeRange() ? Integer.MAX_VALUE : projection.columnLimit();
+    int cellLimit =
+        projection.hasTimeRange() || projection.isLimitPerFamily()
+            ? Integer.MAX_VALUE
+            : projection.columnLimit();
     Slice row =
         merger.merge(selectColumns(versions), VersionMerger.Mode.COMPLETE, cutoffMillis, cellLimit);
     return row == null ? result.wrap(Bytes.EMPTY, 0, 0) : projectFragment(row);
@@ -87,15 +94,35 @@ public final class RowProjector {
 
   /** Returns whether the row has reached the column limit. */
   public boolean isRowComplete() {
-    return cellCount == projection.columnLimit();
+    return !projection.isLimitPerFamily() && cellCount == projection.columnLimit();
+  }
+
+  /** Restarts the count of cells unless {@code name} has the family of the previous cell. */
+  private void enterFamily(Slice name) {
+    byte[] array = name.getArray();
+    int endOffset = name.getOffset();
+    while (endOffset < name.getEndOffset()) {
+      if (array[endOffset++] == ':') {
+        break;
+      }
+    }
+    if (!Arrays.equals(array, name.getOffset(), endOffset, familyPrefix, 0, familyPrefix.length)) {
+      familyPrefix = Arrays.copyOfRange(array, name.getOffset(), endOffset);
+      cellCount = 0;
+    }
   }
 
   private Slice filterCells(Slice fragment) throws OverdueCellException {
     output.clear().append(Version.sliceHeader(fragment));
     for (VersionCursor cell = new VersionCursor().wrap(fragment);
         !isRowComplete() && cell.next(); ) {
+      if (projection.isLimitPerFamily()) {
+        enterFamily(cell.getName());
+      }
       long timestampMillis = cell.getTimestampMillis();
-      if (timestampMillis >= projection.startMillis() && timestampMillis < projection.endMillis()) {
+      if (cellCount < projection.columnLimit()
+          && timestampMillis >= projection.startMillis()
+          && timestampMillis < projection.endMillis()) {
         if (cell.getExpiryTimestampMillis() < overdueCutoffMillis) {
           throw new OverdueCellException();
         }

@@ -32,7 +32,9 @@ public final class SelectionEncoder {
       builder.setEndMillis(options.getEndMillis());
     }
     if (options.getColumnLimit() != Integer.MAX_VALUE) {
-      builder.setColumnLimit(options.getColumnLimit());
+      builder
+          .setColumnLimit(options.getColumnLimit())
+          .setLimitPerFamily(options.isLimitPerFamily());
     }
     CellSelection selection = builder.build();
     checkArgument(
