@@ -161,7 +161,7 @@ public final class BackupCommand {
     FutureTask<BackupManifest> task = new FutureTask<>(() -> repository.readManifest(snapshot));
     new ThreadFactoryBuilder().setDaemon(true).build().newThread(task).start();
     try {
-      return Uninterruptibles.getUninterruptibly(task, timeout);
+      return requireNonNull(Uninterruptibles.getUninterruptibly(task, timeout));
     } catch (TimeoutException e) {
       throw TransferJob.createLocationTimeout(timeout);
     } catch (ExecutionException e) {
