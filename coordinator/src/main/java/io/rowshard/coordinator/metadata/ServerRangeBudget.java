@@ -106,7 +106,9 @@ public final class ServerRangeBudget {
         Math.max(
             countLargestDomain(members, ServerInfo::getRack),
             countLargestDomain(members, ServerInfo::getMachine));
-    long survivorCount = Math.min(liveOwners.size(), members.size() - reserveCount);
+    // No eviction more than doubles the survivors' load.
+    long survivorCount =
+        Math.min(liveOwners.size(), members.size() - Math.min(reserveCount, members.size() / 2));
     LongSummaryStatistics capacities =
         liveOwners.stream()
             .mapToLong(server -> survivorCount * server.getRangeMemoryBytes())

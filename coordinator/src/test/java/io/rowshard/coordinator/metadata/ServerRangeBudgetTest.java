@@ -29,6 +29,15 @@ final class ServerRangeBudgetTest {
   }
 
   @Test
+  void firstServerOfASecondRackKeepsHalfOfTheCapacity() {
+    List<ServerInfo> servers = createServers(8, 8, 1);
+    servers.set(0, servers.get(0).toBuilder().setRack("new").build());
+    budget.setServers(servers);
+
+    assertFreeBytes(4 * SERVER_BYTES);
+  }
+
+  @Test
   void firstUnavailableServerUsesTheReserve() {
     List<ServerInfo> servers = createServers(5, 5, 1);
     servers.set(0, servers.get(0).toBuilder().setState(ServerInfo.State.DRAINING).build());
