@@ -7,7 +7,7 @@
 **Cause:** The timeout doubled from one server to the next, and a failed server was eligible again after 10 s.
 
 **Fix:** Servers whose map request has not failed since the last map come first. While a bootstrap server is untried, the silence of another adds neither a backoff nor a
-longer timeout. Each silent server still costs 1.5 s, so 20 can use up the default `deliveryTimeout`. Cost: if every listed server needs over 1.5 s for its first byte,
-the timeout grows only after all were tried.
+longer timeout. After a silent one, `BootstrapProber` probes all others concurrently, so that further silent ones are skipped.
+Cost: one short connection to each, and if every listed server needs over 1.5 s for its first byte, the timeout grows only after all have failed once.
 
-**Test:** `LivenessTest.oneLiveBootstrapServerAmongSilentOnesSuffices`. The remainder is `oneLiveBootstrapServerAmongFortySuffices`, expected to fail.
+**Test:** `LivenessTest.oneLiveBootstrapServerAmongSilentOnesSuffices` and `oneLiveBootstrapServerAmongFortySuffices`.

@@ -9,7 +9,8 @@ third of `deliveryTimeout`.
 
 **Fix:** A server sends a keep-alive every 100 ms while a request arrives. The timeout of a map request or probe leaves a connection with keep-alives open. With over 16
 KiB pending for a responsive server, a request has the whole `deliveryTimeout`. Cost: such a request is not repeated if its server answers keep-alives but never replies.
-Still open: request sizes ignore the bandwidth, so nothing is saved if the requests in flight need more than `deliveryTimeout`.
+The bytes in flight to a server are limited to what it has answered in the last quarter of `deliveryTimeout`, or 512 KiB if that is more. A load therefore needs up to four
+round trips to reach its full request size. Rows still time out if the link cannot deliver 512 KiB for each server within `deliveryTimeout`.
 
 **Test:** `SlowLinkTest.requestThatTheServerIsStillReadingIsNotRepeated` and `PartialFrameTest.clientPortSendsKeepAlivesWhileARequestArrives`.
-`SlowLinkTest.firstRowOfABacklogThatExceedsTheDeliveryTimeoutIsSaved` is expected to fail.
+`SlowLinkTest.firstRowOfABacklogThatExceedsTheDeliveryTimeoutIsSaved` tests the limit.

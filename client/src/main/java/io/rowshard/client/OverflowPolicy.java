@@ -8,7 +8,7 @@ public enum OverflowPolicy {
    * services that must not stop.
    *
    * <p>Known issue: with a full buffer, {@link RowshardClient#write} blocks until a range counts as
-   * stalled, and for up to {@code deliveryTimeout} if servers fail one after another.
+   * stalled.
    */
   FAIL_STALLED,
   /**

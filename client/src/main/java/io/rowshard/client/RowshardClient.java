@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Known issue: while 255 callbacks are blocked, {@code flush}, {@code resolve}, {@code close}
  * and a wait for {@code flushAsync} in another callback throw {@code RESOURCE_EXHAUSTED}, and an
- * indirect wait, as for {@code allOf}, deadlocks.
+ * indirect wait, as for {@code allOf}, deadlocks unless it is for writes and reads that callbacks
+ * started.
  */
 public final class RowshardClient implements AutoCloseable {
   private static final long BACKLOG_POLL_NANOS = MILLISECONDS.toNanos(1);

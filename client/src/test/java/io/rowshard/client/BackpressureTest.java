@@ -251,6 +251,26 @@ class BackpressureTest {
   }
 
   @Test
+  void serversThatFailInTurnDoNotBlockWritesToAHealthyServer() {
+    ClientCore client = test.connect(config);
+    measureLongestBlock(client, SERVER_COUNT);
+    test.await(client.flush());
+    for (int index = 1; index < SERVER_COUNT; index++) {
+      test.getProcess(index).pause();
+      var unused =
+          client.write(createPut(getRangeKey(index), "x".repeat((450 << 10) / (SERVER_COUNT - 1))));
+      test.simulation.runFor(ofSeconds(1));
+    }
+
+    for (int i = 0; i < 100; i++) {
+      var write = client.write(createPut("a", VALUE));
+      assertThat(test.measureWait(client.whenWritable())).isLessThan(ofSeconds(1));
+      test.await(write);
+    }
+    assertThat(client.getMetrics().getBufferedBytes()).isBetween(450L << 10, 512L << 10);
+  }
+
+  @Test
   void rangeInRecoveryBlocksABulkLoadForABoundedTime() {
     ClientCore client = test.connect(config);
     test.cluster.servers.forEach(server -> server.replyDelay = ofMillis(20));

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,21 +90,16 @@ class BlockingCallbackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The client cannot detect a wait for a future that it has not created",
-      withExceptions = TimeoutException.class)
   void moreCallbacksThanThreadsMayWaitForCombinedFutures() throws Exception {
-    try (RowshardClient client = RowshardClient.connect(config.build())) {
-      try {
-        writeWithCallbacks(
-                client,
-                CALLBACK_COUNT,
-                () -> CompletableFuture.anyOf(client.write(createIncrement("b")), release).join())
-            .get(10, SECONDS);
-      } finally {
-        release.complete(null);
-      }
-    }
+    awaitIndirectlyInCallbacks(client -> client.write(createIncrement("b")), 60);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A flush follows the earlier outcomes, which no thread is left to deliver",
+      withExceptions = TimeoutException.class)
+  void moreCallbacksThanThreadsMayWaitForCombinedFlushes() throws Exception {
+    awaitIndirectlyInCallbacks(RowshardClient::flushAsync, 10);
   }
 
   @Test
@@ -203,6 +199,21 @@ class BlockingCallbackTest {
     clientToClose.complete(client);
 
     assertThatThrownBy(() -> flush.get(60, SECONDS)).hasCauseInstanceOf(FlushException.class);
+  }
+
+  private void awaitIndirectlyInCallbacks(
+      Function<RowshardClient, CompletableFuture<?>> call, int timeoutSeconds) throws Exception {
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      try {
+        writeWithCallbacks(
+                client,
+                CALLBACK_COUNT,
+                () -> CompletableFuture.anyOf(call.apply(client), release).join())
+            .get(timeoutSeconds, SECONDS);
+      } finally {
+        release.complete(null);
+      }
+    }
   }
 
   private RowshardClient connectWithBlockedListener() {

@@ -11,12 +11,10 @@ import io.rowshard.client.internal.ClientCore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** States of a client that must not stop its progress on a healthy cluster. */
 class LivenessTest {
@@ -87,9 +85,6 @@ class LivenessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bootstrap servers are tried one at a time, for 1.5 s each",
-      withExceptions = CompletionException.class)
   void oneLiveBootstrapServerAmongFortySuffices() {
     oneLiveBootstrapServerAmongSilentOnesSuffices(40);
   }

@@ -90,6 +90,24 @@ class ResourceShortageTest {
         .isEqualTo(failureCount);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyAdministrativeCallCompletes(long seed) {
+    connect(seed, 5);
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      loop.failureProbability = 0;
+      calls.add(client.getAdmin().flushTable("absent"));
+      calls.add(client.getAdmin().findDataLoss());
+      loop.failureProbability = 0.01;
+      test.simulation.runFor(ofMillis(500));
+    }
+    loop.failureProbability = 0;
+    test.simulation.runFor(ofSeconds(6));
+
+    assertThat(calls).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
   @Test
   void restartFailsReadsAndCompletesFlushes() {
     connect(1, 30);

@@ -20,12 +20,10 @@ import io.rowshard.simulator.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests and responses whose transfer takes longer than the request timeout. */
 class SlowLinkTest {
@@ -71,9 +69,6 @@ class SlowLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The size of a request does not depend on the bandwidth",
-      withExceptions = CompletionException.class)
   void firstRowOfABacklogThatExceedsTheDeliveryTimeoutIsSaved() {
     test.warmUp(client);
     limitUplink();

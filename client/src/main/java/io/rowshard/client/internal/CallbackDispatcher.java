@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Futures become done in dispatch order, which lets a flush promise that earlier writes' futures
  * are done. One worker at a time owns the queue. If a callback blocks it, a new worker takes over,
  * so a callback may wait for another write, a flush or a close. A future for which a callback waits
- * may become done earlier; see {@link Completion}.
+ * may become done earlier; see {@link Completion}. While all workers are blocked, a second
+ * dispatcher delivers the futures that callbacks have created.
  */
 public final class CallbackDispatcher {
   private static final long STALL_CHECK_NANOS = MILLISECONDS.toNanos(10);
@@ -36,6 +37,9 @@ public final class CallbackDispatcher {
   /** The separate queue of failure listener calls. Null in that queue itself. */
   private final @Nullable CallbackDispatcher listenerDispatcher;
 
+  /** The queue of {@link #forwardNestedCompletions}. Null in that and the listeners' queue. */
+  private final @Nullable CallbackDispatcher nestedDispatcher;
+
   private final EventLoop loop;
   private final Executor workers;
   private final Runnable publishTask = this::publishBatch;
@@ -49,6 +53,10 @@ public final class CallbackDispatcher {
   private @Nullable Completion<?> head;
   private @Nullable Completion<?> tail;
   private @Nullable Completion<?> lastTaken;
+
+  /** The last queued completion that {@link #forwardNestedCompletions} has visited. */
+  private @Nullable Completion<?> lastForwarded;
+
   private long dispatchedCount;
   private long takenCount;
 
@@ -63,11 +71,19 @@ public final class CallbackDispatcher {
 
   /** Creates a dispatcher; {@code workers} must start each task without waiting for another. */
   public CallbackDispatcher(EventLoop loop, Executor workers) {
-    this(loop, workers, new CallbackDispatcher(loop, workers, null));
+    this(
+        loop,
+        workers,
+        new CallbackDispatcher(loop, workers, null, null),
+        new CallbackDispatcher(loop, workers, null, null));
   }
 
   private CallbackDispatcher(
-      EventLoop loop, Executor workers, @Nullable CallbackDispatcher listenerDispatcher) {
+      EventLoop loop,
+      Executor workers,
+      @Nullable CallbackDispatcher listenerDispatcher,
+      @Nullable CallbackDispatcher nestedDispatcher) {
+    this.nestedDispatcher = nestedDispatcher;
     this.loop = loop;
     this.workers = workers;
     this.listenerDispatcher = listenerDispatcher;
@@ -143,6 +159,9 @@ public final class CallbackDispatcher {
     if (listenerDispatcher != null) {
       listenerDispatcher.resumeDelivery();
     }
+    if (nestedDispatcher != null) {
+      nestedDispatcher.resumeDelivery();
+    }
   }
 
   private void publishBatch() {
@@ -200,6 +219,9 @@ public final class CallbackDispatcher {
       if (head == null) {
         return;
       }
+      if (isStalled && nestedDispatcher != null && workerThreads.size() >= MAX_WORKER_COUNT) {
+        forwardNestedCompletions(nestedDispatcher);
+      }
       boolean isIdle = owner == null && !isWorkerStarting;
       shouldStart =
           (isIdle || (isStalled && !isWorkerStarting)) && workerThreads.size() < MAX_WORKER_COUNT;
@@ -211,6 +233,21 @@ public final class CallbackDispatcher {
     }
     if (shouldStart) {
       startWorker();
+    }
+  }
+
+  /** The completions also stay in this queue, where their second delivery has no effect. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The delivery throws nothing.
+  private void forwardNestedCompletions(CallbackDispatcher target) {
+    for (Completion<?> next;
+        (next = lastForwarded == null ? head : lastForwarded.nextCompletion) != null;
+        lastForwarded = next) {
+      if (next.isNested) {
+        Completion<?> nested = next;
+        Completion<Void> trigger = new Completion<>();
+        trigger.thenRun(() -> AllocationRetrier.runWithRetries(DELIVERY, nested));
+        target.dispatch(trigger, null, null);
+      }
     }
   }
 
@@ -279,6 +316,9 @@ public final class CallbackDispatcher {
     }
     head = completion.nextCompletion;
     completion.nextCompletion = null;
+    if (completion.equals(lastForwarded)) {
+      lastForwarded = null;
+    }
     if (head == null) {
       tail = null;
     }

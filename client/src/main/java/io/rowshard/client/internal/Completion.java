@@ -23,6 +23,9 @@ public class Completion<T> extends CompletableFuture<T> {
   /** Whether this future must not become done before those dispatched earlier, as for a flush. */
   private final boolean isBarrier;
 
+  /** Whether a callback created this future, and so may wait for it through any other. */
+  final boolean isNested;
+
   /** Written on the loop. It publishes the outcome to waiting callbacks. */
   private volatile boolean isDispatched;
 
@@ -35,6 +38,7 @@ public class Completion<T> extends CompletableFuture<T> {
 
   Completion(boolean isBarrier) {
     this.isBarrier = isBarrier;
+    isNested = !isBarrier && CallbackDispatcher.isCallbackThread();
   }
 
   @Override

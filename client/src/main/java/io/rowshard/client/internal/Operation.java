@@ -66,6 +66,11 @@ public final class Operation<T> {
     return retries.getRequestTimeoutNanos();
   }
 
+  /** See {@link RetrySchedule#isOwnerSuspect}. */
+  public boolean isOwnerSuspect() {
+    return retries.isOwnerSuspect();
+  }
+
   public long getRemainingNanos() {
     return Math.max(0, deadlineNanos - context.getNowNanos());
   }

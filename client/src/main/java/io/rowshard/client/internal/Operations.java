@@ -130,6 +130,22 @@ public final class Operations {
     return admitCall(new Call<>(task, dispatcher, /* survivesRestart= */ false));
   }
 
+  /**
+   * Returns the outcome of {@code stage}, which depends on an admitted call, or fails at a restart.
+   * The stage itself never completes if the heap is too full to record its failure. Thread-safe.
+   */
+  public <T> CompletableFuture<T> superviseStage(CompletableFuture<T> stage) {
+    Call<T> call = new Call<>(() -> stage, null, /* survivesRestart= */ false);
+    synchronized (this) {
+      if (isClosed || stage.isDone()) {
+        return stage;
+      }
+      context.loop().execute(call);
+      calls.add(call);
+    }
+    return call.result;
+  }
+
   /** Like {@link #submit(Supplier, CallbackDispatcher)}, but a restart runs {@code task} again. */
   CompletableFuture<Void> submitFlush(
       Supplier<CompletableFuture<Void>> task, CallbackDispatcher dispatcher) {

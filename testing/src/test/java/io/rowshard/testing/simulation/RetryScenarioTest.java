@@ -138,6 +138,16 @@ class RetryScenarioTest {
     assertThat(scenario.readText("value")).isEqualTo("newer");
   }
 
+  @Test
+  void unknownPutIsRefusedTwoSecondsAfterItsTimeout() {
+    List<byte[]> requests = scenario.interceptRequests();
+    CompletableFuture<WriteResult> put = scenario.client.write(createPut("late"));
+    simulation.runFor(Scenario.DELIVERY_TIMEOUT.plusMillis(2_002)); // Two clocks round to 1 ms.
+
+    assertThat(scenario.awaitFailure(put).getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(simulation.await(scenario.deliverRequest(requests.get(0)))).containsExactly(DENIED);
+  }
+
   /** The clocks jump past the deadline while the first attempt is unanswered. */
   @Test
   void duplicateAfterItsDeadlineGetsItsOutcome() {

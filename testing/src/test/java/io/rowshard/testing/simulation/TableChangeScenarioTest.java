@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -275,13 +276,30 @@ final class TableChangeScenarioTest {
     simulation.await(admin.alterTable(TABLE, SHORT_OPTIONS));
     simulation.runFor(Duration.ofSeconds(1));
     incrementWithKey();
-    injectFault(Fault.PARTITION);
+    partitionOwnerAtAlteration();
     CompletableFuture<Void> alter = admin.alterTable(TABLE, LONG_OPTIONS);
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(simulation.await(scenario.client.get(TABLE, KEY))).isPresent();
     simulation.await(alter);
     assertThat(incrementWithKey()).isEqualTo(7);
+  }
+
+  /** Each client polls a random server, so some would choose the owner, whose map is stale. */
+  @Test
+  void readsThatAPartitionedOwnerRefusesFollowItsEviction() {
+    simulation.await(admin.alterTable(TABLE, SHORT_OPTIONS));
+    incrementWithKey();
+    injectFault(Fault.PARTITION);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    var reads =
+        IntStream.range(0, 30)
+            .mapToObj(
+                i -> scenario.addClient("reader-" + i, Duration.ofSeconds(30)).get(TABLE, KEY))
+            .toList();
+
+    reads.forEach(read -> assertThat(simulation.await(read)).isEmpty());
   }
 
   @Test
@@ -296,6 +314,21 @@ final class TableChangeScenarioTest {
     assertThat(simulation.await(scenario.client.get(TABLE, KEY))).isEmpty();
     incrementWithKey();
     assertThat(scenario.readRow().getLong("count")).isEqualTo(7);
+  }
+
+  /** An earlier partition would delay a command that the owner forwards until the cell expires. */
+  private void partitionOwnerAtAlteration() {
+    Node active = requireNonNull(scenario.cluster.findActiveCoordinator());
+    scenario.network.setFrameFilter(
+        (source, target, frame) -> {
+          if (target == active.getMachine()
+              && Scenario.getMethodId(frame) == Methods.ADMIN.id()
+              && parseCommand(frame).hasAlterTable()) {
+            scenario.network.block(target, owner.getMachine());
+            simulation.schedule(Duration.ofMillis(50), () -> injectFault(Fault.PARTITION));
+          }
+          return Verdict.DELIVER;
+        });
   }
 
   private long incrementWithKey() {

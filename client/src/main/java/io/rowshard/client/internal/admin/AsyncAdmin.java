@@ -506,10 +506,11 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<Void> waitUntilReplicated() {
-    return runReplicaCommand(
-            "waitUntilReplicated",
-            ReplicaCommand.newBuilder().setWaitUntilReplicated(Empty.getDefaultInstance()))
-        .thenAccept(unused -> {});
+    return operations.superviseStage(
+        runReplicaCommand(
+                "waitUntilReplicated",
+                ReplicaCommand.newBuilder().setWaitUntilReplicated(Empty.getDefaultInstance()))
+            .thenAccept(unused -> {}));
   }
 
   public CompletableFuture<LossReport> previewReplicaLoss(String... serverAddresses) {
@@ -517,29 +518,33 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<Void> declareReplicasLost(String... serverAddresses) {
-    return runDeclareLost("declareReplicasLost", serverAddresses, /* confirmed= */ true)
-        .thenAccept(unused -> {});
+    return operations.superviseStage(
+        runDeclareLost("declareReplicasLost", serverAddresses, /* confirmed= */ true)
+            .thenAccept(unused -> {}));
   }
 
   public CompletableFuture<LossReport> findDataLoss() {
-    return runReplicaCommand(
-            "findDataLoss",
-            ReplicaCommand.newBuilder()
-                .setAcceptLoss(ReplicaCommand.AcceptLoss.getDefaultInstance()))
-        .thenApply(AdminResponse::getLossReport);
+    return operations.superviseStage(
+        runReplicaCommand(
+                "findDataLoss",
+                ReplicaCommand.newBuilder()
+                    .setAcceptLoss(ReplicaCommand.AcceptLoss.getDefaultInstance()))
+            .thenApply(AdminResponse::getLossReport));
   }
 
   public CompletableFuture<Void> acceptDataLoss(LossReport report) {
     ReplicaCommand.Builder command = ReplicaCommand.newBuilder();
     command.getAcceptLossBuilder().setFingerprint(report.getFingerprint());
-    return runReplicaCommand("acceptDataLoss", command).thenAccept(unused -> {});
+    return operations.superviseStage(
+        runReplicaCommand("acceptDataLoss", command).thenAccept(unused -> {}));
   }
 
   public CompletableFuture<List<LossReport>> listAcceptedLosses() {
-    return runReplicaCommand(
-            "listAcceptedLosses",
-            ReplicaCommand.newBuilder().setListAcceptedLosses(Empty.getDefaultInstance()))
-        .thenApply(AdminResponse::getAcceptedLossesList);
+    return operations.superviseStage(
+        runReplicaCommand(
+                "listAcceptedLosses",
+                ReplicaCommand.newBuilder().setListAcceptedLosses(Empty.getDefaultInstance()))
+            .thenApply(AdminResponse::getAcceptedLossesList));
   }
 
   public CompletableFuture<ClusterStatus> getClusterStatus() {
@@ -571,24 +576,18 @@ public final class AsyncAdmin {
   }
 
   /** Returns the outcome of {@code command}, after reporting its failure to the audit log. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Every path completes the result.
   private CompletableFuture<Void> auditFailure(
       String description, CompletableFuture<Void> command) {
     long deadlineNanos = operations.computeDeadlineNanos();
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    command.whenComplete(
-        (unused, failure) -> {
-          if (failure == null) {
-            result.complete(null);
-          } else if (Throwables.getRootCause(failure) instanceof RowshardException cause
-              && AUDITED_ERROR_CODES.contains(cause.getCode())) {
-            reportFailure(description, cause.getCode(), deadlineNanos)
-                .whenComplete((response, reportError) -> result.completeExceptionally(failure));
-          } else {
-            result.completeExceptionally(failure);
-          }
-        });
-    return result;
+    return operations.superviseStage(
+        command.exceptionallyCompose(
+            failure ->
+                Throwables.getRootCause(failure) instanceof RowshardException cause
+                        && AUDITED_ERROR_CODES.contains(cause.getCode())
+                    ? reportFailure(description, cause.getCode(), deadlineNanos)
+                        .exceptionally(reportError -> null)
+                        .thenCompose(unused -> command)
+                    : command));
   }
 
   private CompletableFuture<Void> reportFailure(
@@ -770,8 +769,9 @@ public final class AsyncAdmin {
         Arrays.stream(serverAddresses).map(Address::parse).map(Address::toString).toList();
     ReplicaCommand.Builder command = ReplicaCommand.newBuilder();
     command.getDeclareLostBuilder().addAllServerAddresses(targets).setConfirmed(confirmed);
-    return runReplicaCommand(verb + " of servers=" + targets, command)
-        .thenApply(AdminResponse::getLossReport);
+    return operations.superviseStage(
+        runReplicaCommand(verb + " of servers=" + targets, command)
+            .thenApply(AdminResponse::getLossReport));
   }
 
   private CompletableFuture<AdminResponse> runReplicaCommand(

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MonitoredServer {
   /** A get of no range, which a running server refuses at once. */
-  private static final GetRequest PROBE =
+  public static final GetRequest PROBE =
       GetRequest.newBuilder().setRowKey(ByteString.copyFromUtf8("probe")).build();
 
   // Silence is counted in checks, not in elapsed time, so a pause of this process counts once.

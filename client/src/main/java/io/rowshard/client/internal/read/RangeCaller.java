@@ -132,6 +132,9 @@ final class RangeCaller {
       windows.countWaitingRead(null, operation);
       return;
     }
+    if (operation.isOwnerSuspect()) {
+      cluster.locator().avoidServer(channel.getAddress()); // It may never learn of its eviction.
+    }
     operation.handleFailure(failure);
     if (!channel.isOpen() && !operation.getResult().isDone()) {
       windows.countWaitingRead(channel.getAddress(), operation);

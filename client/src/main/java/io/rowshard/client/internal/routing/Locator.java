@@ -46,6 +46,7 @@ public final class Locator {
   private final ServerChannels channels;
   private final ClusterClock clock;
   private final MapWaiters waiters;
+  private final BootstrapProber prober;
   private final StepTimer timer;
   private final RetrySchedule failureRetries;
 
@@ -99,6 +100,7 @@ public final class Locator {
     this.channels = channels;
     this.clock = clock;
     waiters = new MapWaiters(context, cache, clock);
+    prober = new BootstrapProber(context, channels);
     failureRetries = new RetrySchedule(context, RetrySchedule.OUTAGE_BACKOFF);
     staleRetries = new RetrySchedule(context);
     timer = new StepTimer(context.loop(), this::runStep);
@@ -268,6 +270,7 @@ public final class Locator {
 
   public void close() {
     timer.close();
+    prober.stopProbes();
     if (fetch != null) {
       endFetch(fetch);
     }
@@ -399,6 +402,7 @@ public final class Locator {
     endFetch(finished);
     long nowNanos = context.getNowNanos();
     failureRetries.recordProgress();
+    prober.stopProbes();
     channels.clearFetchFailures();
     lastResponseNanos = nowNanos;
     isClusterDown = false;
@@ -444,12 +448,15 @@ public final class Locator {
     long nowNanos = context.getNowNanos();
     lastFailure = String.valueOf(failure.getMessage());
     channels.recordFetchFailure(failed.channel.getAddress());
+    boolean isSilentBootstrapServer = cache.getVersion() == 0 && isSilent(failed.channel, failure);
+    if (isSilentBootstrapServer) {
+      prober.startProbes(failureRetries.getRequestTimeoutNanos() / 2);
+    }
     isClusterDown =
         RpcException.getCode(failure) == Code.CONNECTION_REFUSED && !channels.hasResponsiveServer();
     if (isClusterDown && cache.getVersion() > 0 && !channels.mayReachAnyServer()) {
       nextFetchNanos = nowNanos + chooseRestartPollNanos();
-    } else if (isSilentBootstrapServer(failed.channel, failure)
-        && channels.hasUntriedBootstrapServer()) {
+    } else if (isSilentBootstrapServer && channels.hasUntriedBootstrapServer()) {
       nextFetchNanos = nowNanos; // Its silence is no reason to wait longer for the next server.
     } else {
       nextFetchNanos = failureRetries.recordFailure(failure, nowNanos);
@@ -473,10 +480,9 @@ public final class Locator {
     timer.runBy(getFetchDueNanos());
   }
 
-  private boolean isSilentBootstrapServer(RpcChannel channel, IOException failure) {
+  static boolean isSilent(RpcChannel channel, IOException failure) {
     Code code = RpcException.getCode(failure);
-    return cache.getVersion() == 0
-        && channel.getReceivedFrameCount() == 0
+    return channel.getReceivedFrameCount() == 0
         && (code == Code.TIMEOUT || code == Code.UNREACHABLE);
   }
 

@@ -49,7 +49,12 @@ public final class ServerChannels {
   }
 
   public RpcChannel getChannel(Address address) {
-    return channels.computeIfAbsent(address, key -> new RpcChannel(loop, network, key));
+    return channels.computeIfAbsent(address, this::createChannel);
+  }
+
+  /** Returns a separate channel, which the caller must disconnect. */
+  RpcChannel createChannel(Address address) {
+    return new RpcChannel(loop, network, address);
   }
 
   /** Makes {@link #chooseChannel} pass over a server that failed or is late, for a while. */
@@ -143,14 +148,21 @@ public final class ServerChannels {
     return 2 * incompatibleCount > bootstrapServers.size() && !hasResponsiveServer();
   }
 
+  List<Address> listResponsiveBootstrapServers() {
+    return listResponsive(bootstrapServers, null);
+  }
+
   private @Nullable Address chooseResponsive(List<Address> servers, @Nullable Address excluded) {
-    long nowNanos = loop.getMonotonicNanos();
-    List<Address> candidates =
-        servers.stream()
-            .filter(address -> avoidedUntilNanos.getOrDefault(address, 0L) <= nowNanos)
-            .filter(address -> !address.equals(excluded))
-            .toList();
+    List<Address> candidates = listResponsive(servers, excluded);
     return candidates.isEmpty() ? null : chooseRandom(candidates);
+  }
+
+  private List<Address> listResponsive(List<Address> servers, @Nullable Address excluded) {
+    long nowNanos = loop.getMonotonicNanos();
+    return servers.stream()
+        .filter(address -> avoidedUntilNanos.getOrDefault(address, 0L) <= nowNanos)
+        .filter(address -> !address.equals(excluded))
+        .toList();
   }
 
   private Address chooseRandom(List<Address> servers) {

@@ -12,13 +12,15 @@ final class BacklogLimit {
   private static final int SAFETY_FACTOR = 4;
 
   private final ClientContext context;
+  private final long initialBytes;
 
   /** The finished bytes, each decayed exponentially with its age at {@link #updateNanos}. */
   private double finishedBytes;
 
   private long updateNanos;
 
-  BacklogLimit(ClientContext context) {
+  BacklogLimit(ClientContext context, long initialBytes) {
+    this.initialBytes = initialBytes;
     this.context = context;
   }
 
@@ -28,7 +30,7 @@ final class BacklogLimit {
   }
 
   long getLimitBytes(long nowNanos) {
-    return Math.max(context.getInitialBacklogBytes(), (long) getFinishedBytes(nowNanos));
+    return Math.max(initialBytes, (long) getFinishedBytes(nowNanos));
   }
 
   private double getFinishedBytes(long nowNanos) {

@@ -202,7 +202,9 @@ final class StallPolicy {
    *
    * <p>A row with an unanswered attempt cannot fail as {@code NOT_APPLIED}. If such rows alone
    * exceed the half, the buffer is extended by the excess, so that other ranges keep their half.
-   * Servers that fail together hold at most the whole buffer, which bounds the extension.
+   * Servers that fail in turn can hold more than the whole buffer. Other ranges then get half of
+   * what remains of twice the buffer, which bounds the extension, apart from the rows of blocked
+   * threads.
    *
    * @return false if the work stopped after {@code maxRowCount} rows
    */
@@ -216,8 +218,9 @@ final class StallPolicy {
       }
     }
     if (isEnabled) {
-      buffer.setCapacityBytes(
-          context.bufferBytes() + Longs.constrainToRange(stalledBytes - limitBytes, 0, limitBytes));
+      long freeBytes =
+          Longs.constrainToRange(context.bufferBytes() - stalledBytes / 2, 0, limitBytes);
+      buffer.setCapacityBytes(Math.max(context.bufferBytes(), stalledBytes + freeBytes));
     }
     return true;
   }

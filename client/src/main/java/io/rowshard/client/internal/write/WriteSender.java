@@ -274,6 +274,7 @@ final class WriteSender {
     // The bound keeps one slow server or range from dominating the mean.
     long sampleNanos = Math.min(latencyNanos, context.tuning().lateNanos());
     meanLatencyNanos += (sampleNanos - meanLatencyNanos) / MEAN_LATENCY_WINDOW;
+    call.server.recordTransfer(call, nowNanos);
     call.server.recordReply(reply.windowBytes);
     cluster.channels().recordReply(call.server.health.getChannel());
     cluster.clock().addSample(reply.clusterTimeMillis, latencyNanos);

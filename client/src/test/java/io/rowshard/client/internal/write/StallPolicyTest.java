@@ -63,8 +63,9 @@ class StallPolicyTest {
 
   /** Each server gets a request of 20 rows, and has 10 unsent rows. */
   @ParameterizedTest
-  @CsvSource({"2, 100", "3, 110", "5, 150", "8, 150"})
-  void sentRowsBeyondHalfOfTheBufferExtendItByAtMostHalf(int serverCount, int expectedRowCount) {
+  @CsvSource({"2, 100", "3, 110", "5, 150", "8, 180", "10, 200"})
+  void sentRowsBeyondHalfOfTheBufferExtendItUpToTwiceItsSize(
+      int serverCount, int expectedRowCount) {
     for (int i = 0; i < serverCount; i++) {
       RangeQueue range = fixture.createRange(fixture.createServer(), 20);
       fixture.startCall(range.server);
