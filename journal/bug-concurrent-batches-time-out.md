@@ -10,6 +10,6 @@ Interleaved calls then sent a few rows per round trip.
 **Fix:** That part is undone. Decreasing deadlines within a request would keep both properties, but are unsafe if the predecessor fails early as
 `UNKNOWN`: its session could expire, and a delayed attempt then apply after its successor.
 
-**Cost:** A predecessor can again extend the deadline that a server gets.
+**Cost:** The call's deadline needs a field of its own, in the mutation's guard.
 
 **Test:** `WriteDeadlineTest.writesWithDescendingDeadlinesShareARequest`.

@@ -7,5 +7,5 @@
   Against a batch that is delayed after that check, each delete names the cell's timestamp, and equal deletes share an idempotency key.
 - **Cost:** such an addition takes 5 s and a scan. Servers read each deleted cell, and keep one idempotency key per row for the key retention.
 - **Test:** `SchemaChangeTest.familyAddedDuringItsDeletionHasOnlyNewCells`, `delayedDeleteKeepsACellWithAnotherTimestamp` and `delayedDeleteKeepsACellWithTheOldTimestamp`.
-- **Open:** a delayed delete still removes a cell that is written again with its old timestamp, if the two connections read different cells of that row. Closing this needs
-  writes that servers refuse for an old schema version. `delayedDeleteKeepsACellWithTheOldTimestampInADeletedRow` is expected to fail.
+- **Second fix:** a delayed delete still removed a cell that was written again with its old timestamp, if the two connections had read different cells of that row.
+  Removing the marker now [fences](bug-deleted-family-returns.md) the family, so servers refuse that delete. `delayedDeleteKeepsACellWithTheOldTimestampInADeletedRow` shows it.

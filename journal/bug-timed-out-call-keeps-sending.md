@@ -8,11 +8,10 @@
 table's shorter timeout.
 
 **Fix:** `RowshardClient.writeWithDeadline` gives the client the call's deadline, at which it fails the write and stops sending it. Servers get that
-deadline too, with one open exception: deadlines must not decrease within a range, so an earlier write that is pending or `UNKNOWN` can raise it. An
-attempt that the network delays can then apply until 2 s after the connection's own timeout, counted from when the write was buffered. See also
-bug-concurrent-batches-time-out.md.
+deadline in the mutation's guard, and refuse a delayed attempt after it. It is separate from the mutation's own deadline, which keeps the session and so
+must not decrease within a range. See also bug-concurrent-batches-time-out.md.
 
-**Cost:** The ledger keeps such writes in a sorted set.
+**Cost:** The ledger keeps such writes in a sorted set, and the guard takes 16 bytes.
 
-**Test:** `TableCallTest.clientGivesUpAWriteAtTheDeadlineOfItsCall`, `RetryTest.writeIsNotSentAfterTheCallersDeadline` and `WriteDeadlineTest`, in
-which `predecessorDoesNotExtendTheCallersDeadline` is expected to fail.
+**Test:** `TableCallTest.clientGivesUpAWriteAtTheDeadlineOfItsCall`, `RetryTest.writeIsNotSentAfterTheCallersDeadline`, `WriteDeadlineTest` and
+`WriteProcessorTest.callersDeadlineRefusesANewMutationButNoDuplicate`.

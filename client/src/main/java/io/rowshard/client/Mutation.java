@@ -39,6 +39,7 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete, Ro
   private long eventTimeMillis = NO_TIMESTAMP;
   private @Nullable Condition condition;
   private boolean returnsCells;
+  private long tableVersion = MutationView.NO_TABLE_VERSION;
   private Object identity = new Object();
   private @Nullable Object repetitions;
 
@@ -57,6 +58,7 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete, Ro
     eventTimeMillis = source.eventTimeMillis;
     condition = source.condition == null ? null : source.condition.createCopy(arrayCopier);
     returnsCells = source.returnsCells;
+    tableVersion = source.tableVersion;
     identity = source.identity;
   }
 
@@ -91,6 +93,19 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete, Ro
 
   final void setRepetitions(Object repetitions) {
     this.repetitions = repetitions;
+  }
+
+  /**
+   * For the HBase adapter: names the {@link TableState#version} whose schema permits this mutation,
+   * so that the fences of {@link SchemaAdmin} apply to it.
+   */
+  public final void setTableVersion(long tableVersion) {
+    this.tableVersion = tableVersion;
+  }
+
+  /** For the HBase adapter: returns {@link Long#MAX_VALUE} unless a version is set. */
+  public final long getTableVersion() {
+    return tableVersion;
   }
 
   public final String getTable() {

@@ -38,13 +38,40 @@ public final class SchemaAdmin {
     Blocking.await(admin.createTable(table, splitKeys, options, ByteString.copyFrom(schema)));
   }
 
-  /** Replaces the schema, and atomically the time to live unless {@code timeToLive} is null. */
-  public void replaceSchema(TableState expected, byte[] schema, @Nullable Duration timeToLive) {
+  /**
+   * Replaces the schema, and atomically the time to live unless {@code timeToLive} is null. Servers
+   * then refuse a mutation for an earlier {@linkplain Mutation#setTableVersion version} if it
+   * changes a column that starts with one of {@code fencedPrefixes}.
+   */
+  public void replaceSchema(
+      TableState expected,
+      byte[] schema,
+      @Nullable Duration timeToLive,
+      List<byte[]> fencedPrefixes) {
     var change = ChangeTable.ReplaceSchema.newBuilder().setSchema(ByteString.copyFrom(schema));
+    fencedPrefixes.forEach(prefix -> change.addFencedColumnPrefixes(ByteString.copyFrom(prefix)));
     if (timeToLive != null) {
       change.setTimeToLiveMillis(timeToLive.toMillis());
     }
     sendChange(expected, ChangeTable.newBuilder().setReplaceSchema(change));
+  }
+
+  /**
+   * Replaces the schema. If {@code isFenced}, servers refuse every mutation for an earlier
+   * {@linkplain Mutation#setTableVersion version}, until a call with false.
+   */
+  public void setTableFence(TableState expected, byte[] schema, boolean isFenced) {
+    var change =
+        ChangeTable.ReplaceSchema.newBuilder()
+            .setSchema(ByteString.copyFrom(schema))
+            .setFencesTable(isFenced);
+    sendChange(expected, ChangeTable.newBuilder().setReplaceSchema(change));
+  }
+
+  /** Returns when all servers enforce the committed changes of {@code table}, by any caller. */
+  public void waitUntilEnforced(String table) {
+    // No table has version 0, and a command without effect waits like any other.
+    Blocking.await(admin.changeTableConditionally(ChangeTable.newBuilder().setName(table).build()));
   }
 
   /** Deletes a table and its data. */

@@ -5,8 +5,14 @@ package io.rowshard.client;
  *
  * @param version rises with every change of the table's entry in the cluster map
  * @param schema empty if the table has none
- * @param isRestored whether the table was created from a snapshot or backup
+ * @param originName the name of the first table in a restored table's chain of restores, and
+ *     otherwise the table's own
+ * @param originTableId that table's ID, or 0 if an earlier release made a snapshot in the chain
  */
 @SuppressWarnings("ArrayRecordComponent") // Each read returns its own copy.
 public record TableState(
-    TableDescription description, long version, byte[] schema, boolean isRestored) {}
+    TableDescription description,
+    long version,
+    byte[] schema,
+    String originName,
+    int originTableId) {}

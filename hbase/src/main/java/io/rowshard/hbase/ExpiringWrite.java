@@ -74,6 +74,7 @@ final class ExpiringWrite {
     if (remainder == null) {
       return completedFuture(Optional.empty());
     }
+    remainder.setTableVersion(mutation.getTableVersion());
     // After an unanswered attempt, the remainder could apply twice.
     return mayRetry && exception.getStatus() == WriteStatus.NOT_APPLIED
         ? sendAttempt(remainder, sender)

@@ -6,6 +6,7 @@ import io.rowshard.client.RowshardClient;
 import io.rowshard.hbase.Schemas.TableVersion;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.hbase.InvalidFamilyOperationException;
 import org.apache.hadoop.hbase.TableName;
@@ -106,18 +107,26 @@ final class FamilyAdmin {
       throws IOException {
     Duration timeToLive = Descriptors.getTimeToLive(next);
     boolean keepsTimeToLive = timeToLive.equals(table.state().description().options().timeToLive());
+    List<byte[]> deletedPrefixes =
+        table.getSchema().listFamiliesMissingFrom(next).stream()
+            .map(Cells::getFamilyStart)
+            .toList();
     return schemas.commitChange(
         table,
         changeId -> table.getSchema().withDescriptor(next, changeId),
         encoded ->
             client
                 .getSchemaAdmin()
-                .replaceSchema(table.state(), encoded, keepsTimeToLive ? null : timeToLive));
+                .replaceSchema(
+                    table.state(), encoded, keepsTimeToLive ? null : timeToLive, deletedPrefixes));
   }
 
   private void completeDeletions(TableVersion table, Schema schema) throws IOException {
     if (schema.hasPendingDeletion()) {
       schemas.waitForLeases();
+      // Another connection may have committed the deletion, and still be waiting for its fence.
+      Failures.run(
+          () -> client.getSchemaAdmin().waitUntilEnforced(schema.name().getNameAsString()));
     }
     for (var deletion : schema.deletionIdsByFamily().entrySet()) {
       new FamilyDeletion(client, schemas, table, deletion.getKey(), deletion.getValue())

@@ -25,9 +25,9 @@ import org.apache.hadoop.hbase.util.Bytes;
  * then the deletion's marker in the schema.
  *
  * <p>Several connections may do so at once, and the family can be added again when the first has
- * finished. The others must not delete its new cells. So they delete only cells that they read
- * while the marker was still present, and only if those still have the timestamps that they read.
- * An idempotency key also protects cells that are written again with their old timestamps.
+ * finished. The others must not delete its new cells. So each delete names a version of the table
+ * that had the marker, and the marker's removal fences the family against those versions. A delete
+ * also names its cell's timestamp, because a later table of the same name lacks the fence.
  */
 record FamilyDeletion(
     RowshardClient client, Schemas schemas, TableVersion table, Bytes family, long deletionId) {
@@ -49,7 +49,11 @@ record FamilyDeletion(
       schemas.commitChange(
           current,
           changeId -> current.getSchema().withoutDeletion(family),
-          encoded -> client.getSchemaAdmin().replaceSchema(current.state(), encoded, null));
+          encoded ->
+              client
+                  .getSchemaAdmin()
+                  .replaceSchema(
+                      current.state(), encoded, null, List.of(Cells.getFamilyStart(family.get()))));
     }
   }
 
@@ -107,13 +111,23 @@ record FamilyDeletion(
 
   /** Returns false, and writes nothing, if another connection has completed the deletion. */
   private boolean writeBatchIfPending(List<RowMutations> batch) throws IOException {
-    if (!isPending(schemas.reloadTable(table))) {
-      return false;
+    TableVersion current = schemas.reloadTable(table);
+    while (isPending(current)) {
+      long tableVersion = current.state().version();
+      batch.forEach(mutation -> mutation.setTableVersion(tableVersion));
+      try {
+        Failures.await(
+            CompletableFuture.allOf(
+                batch.stream().map(client::write).toArray(CompletableFuture<?>[]::new)));
+        return true;
+      } catch (IOException e) {
+        current = schemas.reloadTable(table);
+        if (current.state().version() == tableVersion) {
+          throw e; // No fence caused it.
+        }
+      }
     }
-    Failures.await(
-        CompletableFuture.allOf(
-            batch.stream().map(client::write).toArray(CompletableFuture<?>[]::new)));
-    return true;
+    return false;
   }
 
   private boolean isPending(TableVersion current) {

@@ -94,6 +94,7 @@ final class JanusGraphWrites {
         partBytes = 0;
       }
     }
+    parts.forEach(part -> part.setTableVersion(mutation.getTableVersion()));
     return parts;
   }
 

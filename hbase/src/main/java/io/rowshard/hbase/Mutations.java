@@ -40,6 +40,15 @@ final class Mutations {
    */
   static io.rowshard.client.Mutation convert(
       List<? extends Mutation> mutations, boolean needsResult, TableCall call) throws IOException {
+    var converted = convertSteps(mutations, needsResult, call);
+    List<byte[]> families = new ArrayList<>();
+    mutations.forEach(mutation -> families.addAll(mutation.getFamilyCellMap().keySet()));
+    converted.setTableVersion(call.findPermittingSchema(families).tableVersion());
+    return converted;
+  }
+
+  private static io.rowshard.client.Mutation convertSteps(
+      List<? extends Mutation> mutations, boolean needsResult, TableCall call) throws IOException {
     checkArgument(!mutations.isEmpty(), "the RowMutations has no mutations");
     String table = call.getTableName().getNameAsString();
     byte[] rowKey = mutations.get(0).getRow().clone();

@@ -154,14 +154,16 @@ final class RowshardAdmin {
                 Stream.of(splitKeys).sorted(Bytes.BYTES_COMPARATOR).toArray()));
   }
 
-  /** Returns when the change holds for every call that any connection starts afterwards. */
+  /**
+   * Returns when the change holds for every pending write and every later call of any connection.
+   */
   public void disableTable(TableName name) throws IOException {
-    changeState(name, true, (state, schema) -> schemaAdmin.replaceSchema(state, schema, null));
+    changeState(name, true, (state, schema) -> schemaAdmin.setTableFence(state, schema, true));
     schemas.waitForLeases();
   }
 
   public void enableTable(TableName name) throws IOException {
-    changeState(name, false, (state, schema) -> schemaAdmin.replaceSchema(state, schema, null));
+    changeState(name, false, (state, schema) -> schemaAdmin.setTableFence(state, schema, false));
   }
 
   public void deleteTable(TableName name) throws IOException {

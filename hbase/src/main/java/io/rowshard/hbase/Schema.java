@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotEnabledException;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -35,12 +36,16 @@ record Schema(
   /** Marks the families that {@code next} lacks as deleted by {@code changeId}. */
   Schema withDescriptor(TableDescriptor next, long changeId) {
     var deletionIds = ImmutableMap.<Bytes, Long>builder().putAll(deletionIdsByFamily);
-    if (descriptor != null) {
-      descriptor.getColumnFamilyNames().stream()
-          .filter(family -> !next.hasColumnFamily(family))
-          .forEach(family -> deletionIds.put(new Bytes(family), changeId));
-    }
+    listFamiliesMissingFrom(next).forEach(family -> deletionIds.put(new Bytes(family), changeId));
     return new Schema(name, next, disabled, deletionIds.buildOrThrow());
+  }
+
+  List<byte[]> listFamiliesMissingFrom(TableDescriptor next) {
+    return descriptor == null
+        ? List.of()
+        : descriptor.getColumnFamilyNames().stream()
+            .filter(family -> !next.hasColumnFamily(family))
+            .toList();
   }
 
   Schema withoutDeletion(Bytes family) {

@@ -11,7 +11,7 @@ import org.apache.hadoop.hbase.util.Bytes;
  * The schemas that format versions 1 and 2 stored for one table name; see docs/formats/hbase.md.
  * They describe only a table that has no {@link SchemaRecord}.
  */
-record SchemaRow(TableName name, Optional<Row> row) {
+record SchemaRow(String name, Optional<Row> row) {
   /** HBase reserves the namespace, so no user table has this name. */
   static final String TABLE = "hbase:schemas";
 
@@ -27,7 +27,7 @@ record SchemaRow(TableName name, Optional<Row> row) {
     // Every write of version 1 set the disabled column.
     return getValue(DISABLED_FIELD).isPresent() && getValue(V1_TABLE_ID_COLUMN).isEmpty()
         ? Optional.of(
-            new Put(TABLE, name.getName()).add(V1_TABLE_ID_COLUMN, Bytes.toBytes(tableId)))
+            new Put(TABLE, Bytes.toBytes(name)).add(V1_TABLE_ID_COLUMN, Bytes.toBytes(tableId)))
         : Optional.empty();
   }
 
@@ -44,17 +44,26 @@ record SchemaRow(TableName name, Optional<Row> row) {
     return latestId;
   }
 
-  /** A restore assigns a new ID, so a restored table inherits the latest descriptor of its name. */
-  Schema decodeSchema(int tableId, boolean isRestored) {
+  /**
+   * Returns the schema of {@code table}, whose origin has this row's name. A restored table has its
+   * origin's descriptor. If {@code originTableId} is 0, for unknown, it has its own or the latest.
+   */
+  Schema decodeSchema(TableName table, int tableId, int originTableId) {
+    // A table restored in another cluster can have the ID of an unrelated one in this row.
+    boolean mayHaveOwnFields =
+        originTableId == tableId || (originTableId == 0 && table.getNameAsString().equals(name));
+    Optional<byte[]> descriptor =
+        mayHaveOwnFields ? getField(DESCRIPTOR_FIELD, tableId) : Optional.empty();
     return new Schema(
-        name,
-        getField(DESCRIPTOR_FIELD, tableId)
+        table,
+        descriptor
             .or(
                 () ->
-                    isRestored ? getField(DESCRIPTOR_FIELD, getLatestTableId()) : Optional.empty())
-            .map(encoded -> Descriptors.parseDescriptor(name, encoded))
+                    getField(
+                        DESCRIPTOR_FIELD, originTableId == 0 ? getLatestTableId() : originTableId))
+            .map(encoded -> Descriptors.parseDescriptor(table, encoded))
             .orElse(null),
-        getField(DISABLED_FIELD, tableId).map(Bytes::toBoolean).orElse(false));
+        mayHaveOwnFields && getField(DISABLED_FIELD, tableId).map(Bytes::toBoolean).orElse(false));
   }
 
   private Optional<byte[]> getField(String field, int tableId) {

@@ -21,6 +21,7 @@ import org.apache.hadoop.hbase.TableExistsException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.util.Bytes;
 
 /**
  * Reads, caches and changes each table's {@link Schema}, which is part of the table's entry in the
@@ -49,6 +50,13 @@ final class Schemas {
     }
   }
 
+  /** A schema, with the {@link TableState#version} at which it was read. */
+  record VersionedSchema(Schema schema, long tableVersion) {
+    VersionedSchema(TableVersion table) {
+      this(table.getSchema(), table.state().version());
+    }
+  }
+
   /** A schema whose read began at {@code startNanos}. */
   private record Lease(TableVersion table, long startNanos, AtomicBoolean isRenewalStarted) {}
 
@@ -64,7 +72,7 @@ final class Schemas {
    * Returns a schema that was current at most {@link #LEASE_DURATION} ago. That of a missing table
    * permits every access, which the client then fails.
    */
-  CompletableFuture<Schema> getCachedSchema(TableName name) {
+  CompletableFuture<VersionedSchema> getCachedSchema(TableName name) {
     Lease lease = leases.getIfPresent(name);
     if (lease == null) {
       return renewLease(name);
@@ -76,7 +84,7 @@ final class Schemas {
     if (ageNanos >= RENEWAL_AGE.toNanos() && !lease.isRenewalStarted().getAndSet(true)) {
       var unused = renewLease(name); // After a failure, the lease expires.
     }
-    return completedFuture(lease.table().getSchema());
+    return completedFuture(new VersionedSchema(lease.table()));
   }
 
   /** Returns the time to live as of the last {@link #getCachedSchema}, which is zero for none. */
@@ -188,11 +196,13 @@ final class Schemas {
     return current;
   }
 
-  private CompletableFuture<Schema> renewLease(TableName name) {
+  private CompletableFuture<VersionedSchema> renewLease(TableName name) {
     return fetchTable(name, /* reusesSchemaRow= */ true)
         .thenApply(
             table ->
-                table.map(TableVersion::getSchema).orElseGet(() -> new Schema(name, null, false)));
+                table
+                    .map(VersionedSchema::new)
+                    .orElseGet(() -> new VersionedSchema(new Schema(name, null, false), 0)));
   }
 
   private CompletableFuture<Optional<TableVersion>> fetchTable(
@@ -225,14 +235,14 @@ final class Schemas {
     if (reusesSchemaRow && lease != null && lease.table().getTableId() == tableId) {
       return completedFuture(lease.table().record());
     }
-    return fetchRow(name)
+    return fetchRow(state.originName())
         .thenApply(
             row -> {
-              if (!reusesSchemaRow) {
+              if (!reusesSchemaRow && state.originTableId() == tableId) {
                 // An identity without a write grant leaves this to the next one that has it.
                 var unused = row.encodeMigration(tableId).map(client::tryWrite);
               }
-              return new SchemaRecord(row.decodeSchema(tableId, state.isRestored()));
+              return new SchemaRecord(row.decodeSchema(name, tableId, state.originTableId()));
             });
   }
 
@@ -246,9 +256,9 @@ final class Schemas {
     return table;
   }
 
-  private CompletableFuture<SchemaRow> fetchRow(TableName name) {
+  private CompletableFuture<SchemaRow> fetchRow(String name) {
     return client
-        .getAsync(SchemaRow.TABLE, name.getName())
+        .getAsync(SchemaRow.TABLE, Bytes.toBytes(name))
         .exceptionallyCompose(
             failure ->
                 Failures.toIoException(failure) instanceof TableNotFoundException

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteResult;
 import io.rowshard.hbase.Schemas.TableVersion;
+import io.rowshard.hbase.Schemas.VersionedSchema;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call of a table or mutator. All its actions share one deadline, and one outcome of loading
- * the schema, so that a list does not wait for one timeout per action. Only {@link #checkAccess} is
- * not thread-safe.
+ * the schema, so that a list does not wait for one timeout per action. Only the checks of access
+ * are not thread-safe.
  */
 final class TableCall {
   /** The client's own timeout gets time to arrive, because it says whether a write was applied. */
@@ -29,8 +30,8 @@ final class TableCall {
 
   private final TableContext context;
   private final long deadlineNanos;
-  private @Nullable CompletableFuture<Schema> cachedSchema;
-  private @Nullable CompletableFuture<Schema> currentSchema;
+  private @Nullable CompletableFuture<VersionedSchema> cachedSchema;
+  private @Nullable CompletableFuture<VersionedSchema> currentSchema;
 
   TableCall(TableContext context) {
     this.context = context;
@@ -50,26 +51,31 @@ final class TableCall {
    * Nor is a pending deletion if {@code families} is empty, because it hides a family from a read.
    */
   Schema checkAccess(Collection<byte[]> families) throws IOException {
+    return findPermittingSchema(families).schema();
+  }
+
+  /** Like {@link #checkAccess}, with the table's version. */
+  VersionedSchema findPermittingSchema(Collection<byte[]> families) throws IOException {
     if (cachedSchema == null) {
       cachedSchema = applySchemaDeadline(context.schemas().getCachedSchema(context.name()));
     }
-    Schema schema = Failures.await(cachedSchema);
-    if (families.isEmpty() && schema.hasPendingDeletion()) {
-      schema = getCurrentSchema();
+    VersionedSchema versioned = Failures.await(cachedSchema);
+    if (families.isEmpty() && versioned.schema().hasPendingDeletion()) {
+      versioned = getCurrentSchema();
     }
     try {
-      schema.checkAccess(families);
+      versioned.schema().checkAccess(families);
     } catch (IOException e) {
-      schema = getCurrentSchema();
-      schema.checkAccess(families);
+      versioned = getCurrentSchema();
+      versioned.schema().checkAccess(families);
     }
-    return schema;
+    return versioned;
   }
 
   /** Returns a schema that was read during this call. */
-  private Schema getCurrentSchema() throws IOException {
+  private VersionedSchema getCurrentSchema() throws IOException {
     if (currentSchema == null) {
-      currentSchema = fetchTable().thenApply(TableVersion::getSchema);
+      currentSchema = fetchTable().thenApply(VersionedSchema::new);
     }
     return Failures.await(currentSchema);
   }

@@ -3,12 +3,15 @@ package io.rowshard.hbase;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.rowshard.cli.LocalCluster;
 import io.rowshard.client.ClientConfig;
+import io.rowshard.client.FlushException;
 import io.rowshard.client.Permission;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.TableDescription;
+import io.rowshard.client.TableState;
 import io.rowshard.hbase.Schemas.TableVersion;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HBaseConfiguration;
@@ -32,9 +36,11 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -49,7 +55,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Schema changes that fail, are interrupted or run concurrently, and schemas after a restore. */
 final class SchemaChangeTest {
@@ -155,21 +160,14 @@ final class SchemaChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "servers do not fence a completed deletion",
-      withExceptions = AssertionError.class)
   void delayedDeleteKeepsACellWithTheOldTimestampInADeletedRow() throws Exception {
     assertCellSurvivesDelayedDelete("deleted_row", 1, /* deletesRow= */ true);
   }
 
   @Test
-  @ExpectedToFail(value = "servers do not enforce schemas", withExceptions = AssertionError.class)
   void bufferedRowDoesNotReachADeletedFamily() throws IOException {
     TableName name = createTable("buffered", FAMILY, OTHER_FAMILY);
-    Configuration configuration = new Configuration(connection.getConfiguration());
-    configuration.setInt(RowshardConnection.LINGER_KEY, 200_000);
-    configuration.setInt(HConstants.HBASE_CLIENT_OPERATION_TIMEOUT, 600_000);
-    try (Connection lingering = ConnectionFactory.createConnection(configuration);
+    try (Connection lingering = openLingeringConnection();
         BufferedMutator mutator =
             lingering.getBufferedMutator(
                 new BufferedMutatorParams(name).listener((failure, source) -> {}))) {
@@ -177,6 +175,66 @@ final class SchemaChangeTest {
       admin.deleteColumnFamily(name, FAMILY);
     }
     assertThat(readRow(name).containsColumn(FAMILY, KEY)).isFalse();
+  }
+
+  @Test
+  void deletionFailsOnlyTheBufferedRowsOfItsFamily() throws IOException {
+    TableName name = createTable("mixed", FAMILY, OTHER_FAMILY);
+    byte[] counter = Bytes.toBytes("counter");
+    try (Connection lingering = openLingeringConnection();
+        BufferedMutator mutator = lingering.getBufferedMutator(name)) {
+      for (int index = 0; index < 20; index++) {
+        mutator.mutate(new Increment(KEY).addColumn(OTHER_FAMILY, counter, 1));
+        mutator.mutate(
+            new Increment(KEY).addColumn(OTHER_FAMILY, counter, 100).addColumn(FAMILY, counter, 1));
+        mutator.mutate(new Delete(KEY).addFamily(OTHER_FAMILY).addFamily(FAMILY));
+      }
+      admin.deleteColumnFamily(name, FAMILY);
+
+      assertThat(catchFlushFailures(mutator))
+          .hasSize(40)
+          .allSatisfy(cause -> assertThat(cause).hasMessageContaining("prefix 'f:'"));
+    }
+    assertThat(readRow(name).getValue(OTHER_FAMILY, counter)).isEqualTo(Bytes.toBytes(20L));
+  }
+
+  @Test
+  void bufferedRowFailsOnlyWhileItsTableIsDisabled() throws IOException {
+    TableName name = createTable("disabled", FAMILY);
+    try (Connection first = openLingeringConnection();
+        Connection second = openLingeringConnection();
+        BufferedMutator early = first.getBufferedMutator(name);
+        BufferedMutator late = second.getBufferedMutator(name)) {
+      early.mutate(new Delete(KEY));
+      late.mutate(new Put(KEY).addColumn(FAMILY, FAMILY, KEY));
+
+      admin.disableTable(name);
+      assertThat(catchFlushFailures(early).get(0)).hasMessageContaining("has been disabled");
+      client.write(new io.rowshard.client.Put("disabled", KEY).add("f:native", KEY)).join();
+      admin.enableTable(name);
+    }
+    assertThat(readRow(name).size()).isEqualTo(3);
+  }
+
+  @Test
+  void fencesAboveTheLimitStillRefuseOldWritesAndAreNotRestored() throws IOException {
+    TableName name = createTable("fenced", FAMILY);
+    TableState state = schemas.loadTable(name).state();
+    List<byte[]> prefixes =
+        IntStream.range(0, 100).mapToObj(index -> Bytes.toBytes(index + ":")).toList();
+    client.getSchemaAdmin().replaceSchema(state, state.schema(), null, prefixes);
+    client.admin().createSnapshot("fenced", List.of("fenced"));
+    client.admin().restoreSnapshot("fenced", "fenced", "unfenced");
+    var fenced = new io.rowshard.client.Put("fenced", KEY).add("0:q", KEY);
+    var unfenced = new io.rowshard.client.Put("unfenced", KEY).add("0:q", KEY);
+    fenced.setTableVersion(state.version());
+    unfenced.setTableVersion(state.version());
+
+    try (RowshardClient writer = RowshardClient.connect(cluster.getBootstrapServers())) {
+      writer.write(unfenced).join();
+      assertThatThrownBy(writer.write(fenced)::join).hasMessageContaining("have been deleted");
+      assertThatThrownBy(writer::flush).isInstanceOf(FlushException.class);
+    }
   }
 
   @Test
@@ -247,9 +305,6 @@ final class SchemaChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a version 2 descriptor is looked up by the table's new name",
-      withExceptions = AssertionError.class)
   void version2TableRestoredUnderANewNameRejectsAnUnknownFamily() throws IOException {
     TableName copy = TableName.valueOf("new_name");
     restoreVersion2Table(copy);
@@ -260,9 +315,6 @@ final class SchemaChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a version 2 descriptor is looked up by the table's new name",
-      withExceptions = AssertionError.class)
   void version2TableRestoredUnderADeletedNameKeepsItsFamilies() throws IOException {
     TableName copy = TableName.valueOf("deleted_name");
     createVersion2Table(copy, OTHER_FAMILY);
@@ -271,6 +323,19 @@ final class SchemaChangeTest {
     restoreVersion2Table(copy);
 
     assertThat(admin.getDescriptor(copy).getColumnFamilyNames()).containsExactly(FAMILY);
+  }
+
+  @Test
+  void version2TableRestoredTwiceIgnoresALaterTableOfItsFirstName() throws IOException {
+    restoreVersion2Table(TableName.valueOf("chain"));
+    client.admin().dropTable("chain_source");
+    createVersion2Table(TableName.valueOf("chain_source"), OTHER_FAMILY);
+
+    client.admin().createSnapshot("chain", List.of("chain"));
+    client.admin().restoreSnapshot("chain", "chain", "chain_copy");
+
+    TableName copy = TableName.valueOf("chain_copy");
+    assertThat(admin.getDescriptor(copy)).isEqualTo(createDescriptor(copy, FAMILY));
   }
 
   @Test
@@ -327,7 +392,7 @@ final class SchemaChangeTest {
       admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of(FAMILY));
       table.put(new Put(KEY).addColumn(FAMILY, KEY, timestampMillis, KEY));
       assertThat(call).isNotDone();
-      lingering.flush();
+      assertThatThrownBy(lingering::flush).hasMessageContaining("prefix 'f:'");
       assertThat(call.get()).isEmpty();
     }
     assertThat(readRow(name).getValue(FAMILY, KEY)).isEqualTo(KEY);
@@ -341,7 +406,11 @@ final class SchemaChangeTest {
             .commitChange(
                 table,
                 id -> table.getSchema().withDescriptor(createDescriptor(name, OTHER_FAMILY), id),
-                encoded -> client.getSchemaAdmin().replaceSchema(table.state(), encoded, null))
+                encoded ->
+                    client
+                        .getSchemaAdmin()
+                        .replaceSchema(
+                            table.state(), encoded, null, List.of(Cells.getFamilyStart(FAMILY))))
             .orElseThrow();
     Bytes family = new Bytes(FAMILY);
     return new FamilyDeletion(
@@ -397,6 +466,17 @@ final class SchemaChangeTest {
 
   private static Result readRow(TableName name) throws IOException {
     return connection.getTable(name).get(new Get(KEY));
+  }
+
+  private static List<Throwable> catchFlushFailures(BufferedMutator mutator) {
+    return assertThrows(RetriesExhaustedWithDetailsException.class, mutator::flush).getCauses();
+  }
+
+  private static Connection openLingeringConnection() throws IOException {
+    Configuration configuration = new Configuration(connection.getConfiguration());
+    configuration.setInt(RowshardConnection.LINGER_KEY, 200_000);
+    configuration.setInt(HConstants.HBASE_CLIENT_OPERATION_TIMEOUT, 600_000);
+    return ConnectionFactory.createConnection(configuration);
   }
 
   private static Connection openConnection() throws IOException {

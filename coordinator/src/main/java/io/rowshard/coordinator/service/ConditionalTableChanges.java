@@ -6,12 +6,16 @@ import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.ColumnFence;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ConditionalTableChanges {
   private static final Logger LOG = LoggerFactory.getLogger(ConditionalTableChanges.class);
+  private static final int MAX_COLUMN_FENCE_COUNT = 64;
 
   private final Metadata metadata;
   private final Assigner assigner;
@@ -60,11 +65,40 @@ final class ConditionalTableChanges {
           tables.recordCutoffs(table.getInfo()).setOptions(TableCommands.validateOptions(options));
     }
     info.setSchema(TableCommands.validateSchema(change.getSchema()));
+    updateFences(info, change, table.getInfo().getMapVersion() + 1);
     int addedBytes = info.getSchema().size() - table.getInfo().getSchema().size();
     if (addedBytes > 0) {
       metadata.getBudget().checkCapacity(0, addedBytes);
     }
     metadata.putTable(table.record.toBuilder().setTable(info));
+  }
+
+  private static void updateFences(
+      TableInfo.Builder info, AdminRequest.ChangeTable.ReplaceSchema change, long minWriteVersion)
+      throws RpcException {
+    if (change.hasFencesTable()) {
+      info.setMinWriteVersion(change.getFencesTable() ? minWriteVersion : 0);
+    }
+    Set<ByteString> prefixes = new LinkedHashSet<>(change.getFencedColumnPrefixesList());
+    List<ColumnFence> fences = new ArrayList<>(info.getColumnFencesList());
+    fences.removeIf(fence -> prefixes.contains(fence.getColumnPrefix()));
+    for (ByteString prefix : prefixes) {
+      String excess = MutationView.findCellExcess(prefix.size(), 0);
+      if (excess != null) {
+        throw new RpcException(Code.INVALID_ARGUMENT, "fenced_column_prefixes: " + excess);
+      }
+      fences.add(
+          ColumnFence.newBuilder()
+              .setColumnPrefix(prefix)
+              .setMinWriteVersion(minWriteVersion)
+              .build());
+    }
+    if (fences.size() > MAX_COLUMN_FENCE_COUNT) {
+      // One fence with the empty prefix refuses everything that the oldest ones did.
+      fences.subList(0, fences.size() - MAX_COLUMN_FENCE_COUNT).clear();
+      fences.set(0, fences.get(0).toBuilder().clearColumnPrefix().build());
+    }
+    info.clearColumnFences().addAllColumnFences(fences);
   }
 
   private void truncateTable(Table table, AdminRequest.ChangeTable.TruncateTable change)

@@ -171,7 +171,10 @@ public final class SnapshotService {
           source.getInfo().toBuilder()
               .setTableId(tableId)
               .setSnapshotId(snapshotId)
+              .setOriginTableId(TableOrigins.getOriginTableId(source.getInfo()))
               .clearPurgeVersion()
+              .clearMinWriteVersion()
+              .clearColumnFences()
               .addExpiryPauses(
                   ExpiryPause.newBuilder()
                       .setStartMillis(

@@ -18,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  * length:u32 (of the whole mutation)  type:u8  sequence:u64  deadlineMillis:u64
  * keyLength:u16  idempotencyKeyLength:u16 (0 for none)  key  idempotencyKey
  * [eventTimeMillis:i64, if 128 is added to the type]  cell block
+ * [guard: callerDeadlineMillis:u64 tableVersion:u64, if 64 is added to the type]
  * </pre>
  *
  * Sequences start at 1. The deadline is on the servers' wall clock, never decreases with the
- * sequence, and is the same in every attempt.
+ * sequence, and is the same in every attempt. A guard further restricts when one attempt may apply:
+ * until the caller's own deadline, and unless the table is fenced against that version.
  */
 public final class MutationView {
   public static final int SEQUENCE_OFFSET = 5;
@@ -32,8 +34,18 @@ public final class MutationView {
   /** Stands for a timestamp or event time that the client did not set. */
   public static final long NO_TIMESTAMP = Long.MIN_VALUE;
 
+  public static final int GUARD_BYTES = 2 * Long.BYTES;
+
+  /** The caller's deadline of a mutation that has none. */
+  public static final long NO_CALLER_DEADLINE = Long.MAX_VALUE;
+
+  /** The table version of a mutation that no fence refuses. */
+  public static final long NO_TABLE_VERSION = Long.MAX_VALUE;
+
   private static final int TYPE_OFFSET = 4;
   private static final int HAS_EVENT_TIME = 0x80;
+  private static final int HAS_GUARD = 0x40;
+  private static final int TYPE_ID_MASK = 0x3F;
 
   private final CellCursor cells = new CellCursor();
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
@@ -43,6 +55,7 @@ public final class MutationView {
   private int keyLength;
   private int idempotencyKeyLength;
   private int eventTimeLength;
+  private int guardLength;
   private @Nullable CompoundMutation compound;
 
   /** Appends everything before the cell block, whose size is {@code cellsLength}. */
@@ -95,6 +108,18 @@ public final class MutationView {
     return (typeByte & HAS_EVENT_TIME) == 0 ? 0 : Long.BYTES;
   }
 
+  /** Appends a guard to the mutation that starts at {@code offset} and ends {@code target}. */
+  public static void appendGuard(
+      ByteBuf target, int offset, long callerDeadlineMillis, long tableVersion) {
+    target.writeLong(callerDeadlineMillis).writeLong(tableVersion);
+    target.setInt(offset, target.writerIndex() - offset);
+    target.setByte(offset + TYPE_OFFSET, target.getByte(offset + TYPE_OFFSET) | HAS_GUARD);
+  }
+
+  private static int getGuardLength(int typeByte) {
+    return (typeByte & HAS_GUARD) == 0 ? 0 : GUARD_BYTES;
+  }
+
   /** Checks that a whole mutation starts at {@code offset} and ends by {@code endOffset}. */
   static int checkFraming(ByteBuf buffer, int offset, int endOffset) throws IOException {
     int length = endOffset - offset < HEADER_BYTES ? -1 : buffer.getInt(offset);
@@ -103,10 +128,11 @@ public final class MutationView {
         || length - HEADER_BYTES
             < buffer.getUnsignedShort(offset + KEY_LENGTH_OFFSET)
                 + buffer.getUnsignedShort(offset + KEY_LENGTH_OFFSET + 2)
+                + getGuardLength(buffer.getByte(offset + TYPE_OFFSET))
                 + getEventTimeLength(buffer.getByte(offset + TYPE_OFFSET))) {
       throw new IOException("mutation at offset " + offset + " has an invalid header");
     }
-    int typeId = buffer.getUnsignedByte(offset + TYPE_OFFSET) & ~HAS_EVENT_TIME;
+    int typeId = buffer.getUnsignedByte(offset + TYPE_OFFSET) & TYPE_ID_MASK;
     if (MutationType.fromId(typeId) == null) {
       throw RpcException.createUnsupported("mutation type " + typeId);
     }
@@ -119,8 +145,9 @@ public final class MutationView {
     this.offset = offset;
     length = buffer.getInt(offset);
     int typeByte = buffer.getUnsignedByte(offset + TYPE_OFFSET);
-    type = requireNonNull(MutationType.fromId(typeByte & ~HAS_EVENT_TIME));
+    type = requireNonNull(MutationType.fromId(typeByte & TYPE_ID_MASK));
     eventTimeLength = getEventTimeLength(typeByte);
+    guardLength = getGuardLength(typeByte);
     compound = null;
     keyLength = buffer.getUnsignedShort(offset + KEY_LENGTH_OFFSET);
     idempotencyKeyLength = buffer.getUnsignedShort(offset + KEY_LENGTH_OFFSET + 2);
@@ -142,8 +169,8 @@ public final class MutationView {
     if (idempotencyKeyLength > 0 && !type.isReadModifyWrite()) {
       return type + " cannot have an idempotency key";
     }
-    if (length > Limits.MAX_MUTATION_BYTES) {
-      return describeExcess("mutation", length, Limits.MAX_MUTATION_BYTES);
+    if (length - guardLength > Limits.MAX_MUTATION_BYTES) {
+      return describeExcess("mutation", length - guardLength, Limits.MAX_MUTATION_BYTES);
     }
     if (getCellsLength() == 0 && type != MutationType.DELETE) {
       return type + " has no column";
@@ -323,6 +350,15 @@ public final class MutationView {
     return buffer.getLong(offset + DEADLINE_OFFSET);
   }
 
+  public long getCallerDeadlineMillis() {
+    return guardLength == 0 ? NO_CALLER_DEADLINE : buffer.getLong(offset + length - GUARD_BYTES);
+  }
+
+  /** Returns the map version of the table's entry for which the client validated the mutation. */
+  public long getTableVersion() {
+    return guardLength == 0 ? NO_TABLE_VERSION : buffer.getLong(offset + length - Long.BYTES);
+  }
+
   public int getKeyOffset() {
     return offset + HEADER_BYTES;
   }
@@ -344,6 +380,6 @@ public final class MutationView {
   }
 
   public int getCellsLength() {
-    return offset + length - getCellsOffset();
+    return offset + length - guardLength - getCellsOffset();
   }
 }

@@ -11,6 +11,11 @@ public final class TableOrigins {
     return table.getOriginName().isEmpty() ? table.getName() : table.getOriginName();
   }
 
+  /** Returns the ID of the table that first stored the data of {@code table}, or 0 if unknown. */
+  public static int getOriginTableId(TableInfo table) {
+    return TableExpiry.hasSnapshotPause(table) ? table.getOriginTableId() : table.getTableId();
+  }
+
   /** Returns a copy of {@code table} with another name and the same origin. */
   public static TableInfo.Builder renameTable(TableInfo table, String name) {
     String originName = getOriginName(table);

@@ -361,6 +361,31 @@ final class WriteProcessorTest {
   }
 
   @Test
+  void callersDeadlineRefusesANewMutationButNoDuplicate() {
+    long nowMillis = NOW.clusterMillis();
+
+    assertThat(writeWithCallerDeadline(nowMillis - 1)).containsExactly(WriteOutcome.DENIED);
+    assertThat(store.appliedSequences).isEmpty();
+
+    assertThat(writeWithCallerDeadline(nowMillis)).containsExactly(SAVED);
+    assertThat(writeWithCallerDeadline(nowMillis - 1)).containsExactly(SAVED);
+    assertThat(store.appliedSequences).containsExactly(1L);
+  }
+
+  private List<WriteOutcome> writeWithCallerDeadline(long callerDeadlineMillis) {
+    ByteBuf request = Unpooled.buffer();
+    WriteRequest.writeHeader(request, 0, 1, 1);
+    WriteRequest.writeBatchHeader(request, 1, 0, 0, 1);
+    int offset = request.writerIndex();
+    MutationView.writePrefix(request, MutationType.DELETE, 1, 30_000, new byte[1], new byte[0], 0);
+    MutationView.appendGuard(request, offset, callerDeadlineMillis, MutationView.NO_TABLE_VERSION);
+    return commitAndAwait(
+        createChannel()
+            .call(Methods.WRITE, request, SECONDS.toNanos(10))
+            .thenApply(WriteProcessorTest::readOutcomes));
+  }
+
+  @Test
   void writesPauseOnlyAtTheHighestMetadataPressure() {
     writeAdmission.updateSamples(false, MetadataPressure.NO_WRITES);
     assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(RETRY);

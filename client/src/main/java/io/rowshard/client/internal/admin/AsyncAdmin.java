@@ -29,7 +29,7 @@ import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.client.MutationView;
-import io.rowshard.protocol.cluster.TableExpiry;
+import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
@@ -206,7 +206,8 @@ public final class AsyncAdmin {
                     describeTable(info),
                     info.getMapVersion(),
                     info.getSchema().toByteArray(),
-                    TableExpiry.hasSnapshotPause(info)));
+                    TableOrigins.getOriginName(info),
+                    TableOrigins.getOriginTableId(info)));
   }
 
   public CompletableFuture<Void> grant(String table, String identity, Set<Permission> permissions) {

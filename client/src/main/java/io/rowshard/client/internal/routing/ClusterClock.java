@@ -54,15 +54,20 @@ public final class ClusterClock {
    */
   public long assignDeadline(long expiryNanos, long timeoutEndNanos, long predecessorMillis) {
     long deadlineMillis =
-        Math.min(
-            time.getMillisAt(expiryNanos) + DEADLINE_MARGIN_MILLIS,
-            time.getMillis() + Limits.MAX_DELIVERY_TIMEOUT_MILLIS);
+        Math.min(convertExpiry(expiryNanos), time.getMillis() + Limits.MAX_DELIVERY_TIMEOUT_MILLIS);
     // The second bound holds for the earlier writes, and excludes the deadline of a later one.
     long unansweredMillis =
         Math.min(
             unansweredDeadlineMillis,
             NANOSECONDS.toMillis(timeoutEndNanos) + unansweredOffsetMillis);
     return Longs.max(deadlineMillis, predecessorMillis, unansweredMillis);
+  }
+
+  /**
+   * Returns the deadline for the monotonic time {@code expiryNanos}, whatever other writes have.
+   */
+  public long convertExpiry(long expiryNanos) {
+    return time.getMillisAt(expiryNanos) + DEADLINE_MARGIN_MILLIS;
   }
 
   /** Records the deadline of a write that failed while one of its attempts was unanswered. */

@@ -32,6 +32,9 @@ public final class PendingWrite extends Completion<WriteResult> {
   final MutationType type;
   final int columnCount;
 
+  /** See {@link Mutation#setTableVersion}. */
+  final long tableVersion;
+
   /** For a resolve, the write that it asks about. */
   final @Nullable UnknownWrite resolveTarget;
 
@@ -49,6 +52,9 @@ public final class PendingWrite extends Completion<WriteResult> {
 
   /** The deadline in the cluster time. Zero until the first attempt. */
   long deadlineMillis;
+
+  /** {@link #callerExpiryNanos} in the cluster time, as of the last attempt. */
+  long callerDeadlineMillis = MutationView.NO_CALLER_DEADLINE;
 
   /** The table that the write was last routed to, or 0. Another may take its name. */
   int tableId;
@@ -89,6 +95,8 @@ public final class PendingWrite extends Completion<WriteResult> {
     this.type = type;
     this.columnCount = columnCount;
     this.table = mutation.getTable();
+    tableVersion =
+        resolveTarget == null ? mutation.getTableVersion() : MutationView.NO_TABLE_VERSION;
     mutationIdentity = mutation.getIdentity();
     compoundMutation = type == MutationType.COMPOUND ? mutation.createCopy() : null;
     this.encoding = encoding;
@@ -129,6 +137,11 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Returns the monotonic time at which the write times out. */
   long getExpiryNanos(long deliveryTimeoutNanos) {
     return Math.min(callerExpiryNanos, enqueueNanos + deliveryTimeoutNanos);
+  }
+
+  /** Returns whether each attempt appends a guard to the encoding. */
+  boolean hasGuard() {
+    return callerExpiryNanos != NO_EXPIRY || tableVersion != MutationView.NO_TABLE_VERSION;
   }
 
   int getKeyLength() {

@@ -100,9 +100,12 @@ final class WriteCall {
       }
       queue.sentFirstEpoch =
           Comparators.min(queue.sentFirstEpoch, requireNonNull(write.firstEpoch));
+      if (write.callerExpiryNanos != PendingWrite.NO_EXPIRY) {
+        write.callerDeadlineMillis = clock.convertExpiry(expiryNanos);
+      }
       writes.add(write);
       queue.sentCount++;
-      sizeBytes += write.getEncoding().length;
+      sizeBytes += write.getEncoding().length + (write.hasGuard() ? MutationView.GUARD_BYTES : 0);
       write.attemptCount++;
       write.unansweredCount++;
       write = write.nextInRange;
@@ -144,6 +147,10 @@ final class WriteCall {
               .writeBytes(write.getEncoding())
               .setLong(offset + MutationView.SEQUENCE_OFFSET, write.sequence)
               .setLong(offset + MutationView.DEADLINE_OFFSET, write.deadlineMillis);
+          if (write.hasGuard()) {
+            MutationView.appendGuard(
+                target, offset, write.callerDeadlineMillis, write.tableVersion);
+          }
         }
       }
     }

@@ -3,11 +3,13 @@ package io.rowshard.client.internal.write;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.OverflowPolicy;
+import io.rowshard.protocol.client.MutationView;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteDeadlineTest {
   private final WriteFixture fixture = new WriteFixture(OverflowPolicy.BLOCK);
@@ -49,13 +51,19 @@ class WriteDeadlineTest {
   }
 
   @Test
-  @ExpectedToFail("The deadlines that a server gets must not decrease within a range")
   void predecessorDoesNotExtendTheCallersDeadline() {
     PendingWrite successor = addWriteWithOneSecondDeadline();
 
-    fixture.startCall(range.server);
+    ByteBuf request = Unpooled.buffer();
+    WriteCall call = fixture.startCall(range.server);
+    WriteCall.METHOD.requestCodec().encode(call, request);
 
-    assertThat(successor.deadlineMillis).isEqualTo(expectedDeadlineMillis - 29_000);
+    assertThat(request.readableBytes()).isEqualTo(call.sizeBytes);
+    int sentLength = successor.getEncoding().length + MutationView.GUARD_BYTES;
+    MutationView sent = new MutationView().wrap(request, request.writerIndex() - sentLength);
+    assertThat(sent.findViolation()).isNull();
+    assertThat(sent.getCallerDeadlineMillis()).isEqualTo(expectedDeadlineMillis - 29_000);
+    assertThat(sent.getDeadlineMillis()).as("of the session").isEqualTo(expectedDeadlineMillis);
   }
 
   @Test
