@@ -57,8 +57,7 @@ final class NetworkErrors {
    * nothing of certificates, and a peer whose own has expired is merely unavailable.
    */
   static IOException convertHandshakeFailure(Throwable failure) {
-    if (!(failure instanceof SSLException refusal)
-        || failure instanceof SslHandshakeTimeoutException) {
+    if (!(failure instanceof SSLException refusal) || isTransportFailure(failure)) {
       return new IOException("the TLS handshake was interrupted: " + failure, failure);
     }
     List<Throwable> causes = Throwables.getCausalChain(failure);
@@ -75,6 +74,14 @@ final class NetworkErrors {
         : refusal;
   }
 
+  /** Netty also wraps a failed write of the handshake in an {@link SSLException}. */
+  private static boolean isTransportFailure(Throwable failure) {
+    return failure instanceof SslHandshakeTimeoutException
+        || (failure instanceof SSLException
+            && failure.getCause() instanceof IOException
+            && !(failure.getCause() instanceof SSLException));
+  }
+
   static boolean isCertificateFailure(IOException failure) {
     return failure instanceof SSLException || failure instanceof InvalidPeerException;
   }
@@ -87,7 +94,7 @@ final class NetworkErrors {
       }
       return failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
     }
-    if (failure instanceof SslHandshakeTimeoutException) {
+    if (isTransportFailure(failure)) {
       return convertHandshakeFailure(failure);
     }
     return failure instanceof IOException expected ? expected : null;

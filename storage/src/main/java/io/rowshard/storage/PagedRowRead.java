@@ -206,12 +206,23 @@ final class PagedRowRead {
     if (isLast || isCancelled) {
       end();
     } else {
-      long deadlineNanos = loop.getMonotonicNanos() + RangeStore.READ_IDLE_TIMEOUT_NANOS;
-      timer = loop.schedule(CONTENDED_IDLE_TIMEOUT_NANOS, () -> checkIdleRead(deadlineNanos));
+      startIdleTimer();
     }
     page.complete(
         new Page(
             isLast ? ColumnPage.NO_READ_ID : id, pageIndex, merged.cells, merged.examinedBytes));
+  }
+
+  void renew() {
+    if (page.isDone()) {
+      cancelTimer();
+      startIdleTimer();
+    }
+  }
+
+  private void startIdleTimer() {
+    long deadlineNanos = loop.getMonotonicNanos() + RangeStore.READ_IDLE_TIMEOUT_NANOS;
+    timer = loop.schedule(CONTENDED_IDLE_TIMEOUT_NANOS, () -> checkIdleRead(deadlineNanos));
   }
 
   private void checkIdleRead(long deadlineNanos) {

@@ -90,6 +90,13 @@ final class PagedRowReads {
     }
   }
 
+  void renewRead(long readId) {
+    OpenRead open = readsById.get(readId);
+    if (open != null) {
+      open.read.renew();
+    }
+  }
+
   void cancelAllReads() {
     List.copyOf(readsById.values()).forEach(open -> open.read.cancel());
   }

@@ -240,6 +240,21 @@ class LargeRowTest {
   }
 
   @Test
+  void renewedReadKeepsItsMemoryWhileOthersWait() {
+    writeInterleavedRuns(1);
+    long readId = readFirstPage().readId();
+
+    for (int second = 0; second < 5; second++) {
+      CompletableFuture<?> waiting = fixture.getAsync(ROW);
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+      assertThat(waiting).isCompletedExceptionally();
+      fixture.store.renewRead(readId);
+    }
+
+    assertThat(readPage(CALLER, ROW, readId, 1).index()).isEqualTo(1);
+  }
+
+  @Test
   void cancellationByItsCallerFreesMemoryOfRead() {
     writeInterleavedRuns(1);
     long readId = readFirstPage().readId();

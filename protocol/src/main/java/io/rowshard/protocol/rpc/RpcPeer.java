@@ -16,6 +16,11 @@ public interface RpcPeer {
   /** See {@link io.rowshard.runtime.Connection#getFrameProgressBytes}. */
   long getFrameProgressBytes();
 
+  /** Returns how much of all responses has left this process. */
+  default long getTransmittedBytes() {
+    return getSentBytes() - getPendingBytes() + getFrameProgressBytes();
+  }
+
   /** Returns the state that a handler keeps for this connection, or null. */
   @Nullable Object getAttachment();
 

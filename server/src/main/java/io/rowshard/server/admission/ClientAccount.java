@@ -101,7 +101,7 @@ public final class ClientAccount {
 
   /** Closes the connection if memory is scarce and the client has stopped reading. */
   void enforceReadTimeout(long nowNanos) {
-    long readOffset = peer.getSentBytes() - peer.getPendingBytes() + peer.getFrameProgressBytes();
+    long readOffset = peer.getTransmittedBytes();
     if (readOffset >= dueOffset) {
       dueOffset = Math.min(peer.getSentBytes(), readOffset + MIN_TRACKED_BYTES);
       readDeadlineNanos = nowNanos + READ_TIMEOUT_NANOS;

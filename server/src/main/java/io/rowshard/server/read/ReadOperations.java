@@ -1,6 +1,7 @@
 package io.rowshard.server.read;
 
 import static io.rowshard.protocol.client.ColumnPage.NO_READ_ID;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcPeer;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadOperations {
   private static final long NO_OPERATION_ID = 0;
+  private static final long PROGRESS_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private record Key(PeerIdentity caller, long operationId) {}
 
@@ -115,9 +117,24 @@ final class ReadOperations {
       if (readId == NO_READ_ID || !equals(latestRequests.get(key))) {
         latestRequests.remove(key, this);
       } else {
+        monitorResponse(peer.getTransmittedBytes(), loop.getMonotonicNanos());
+      }
+    }
+
+    /** A read is not idle while its page, or an earlier response, is leaving this process. */
+    private void monitorResponse(long previousBytes, long previousProgressNanos) {
+      long transmittedBytes = peer.isConnected() ? peer.getTransmittedBytes() : previousBytes;
+      boolean hasProgress = transmittedBytes > previousBytes && previousBytes < responseEndOffset;
+      if (hasProgress && range.admitsReads()) {
+        range.getStore().renewRead(readId);
+      }
+      long progressNanos = hasProgress ? loop.getMonotonicNanos() : previousProgressNanos;
+      if (loop.getMonotonicNanos() - progressNanos >= RangeStore.READ_IDLE_TIMEOUT_NANOS) {
+        latestRequests.remove(key, this);
+      } else {
         expiry =
             loop.schedule(
-                RangeStore.READ_IDLE_TIMEOUT_NANOS, () -> latestRequests.remove(key, this));
+                PROGRESS_INTERVAL_NANOS, () -> monitorResponse(transmittedBytes, progressNanos));
       }
     }
 
