@@ -5,9 +5,11 @@
 **Symptom.** All replicas of one run were deleted while the cluster was down. After the restart its idle range merged, and a get of the neighbor's row failed
 with "no replica of run".
 
-**Cause.** An owner first checks replicas about 2 s after an open, and `RangeMerger.isMergeable` treats unchecked ones as intact. A manifest has no key bounds
+**Cause.** An owner first checks replicas about 2 s after an open, and `RangeMerger.isMergeable` treated unchecked ones as intact. A manifest has no key bounds
 for a run, so every read of the merged range needs it.
 
-**Open.** No fix was attempted, for lack of time. A merge could wait until the replicas of both ranges have been checked.
+**Fix.** A range is mergeable only once enough holders have confirmed each of its runs (`RunFiles.isConfirmedReadable`). A holder's restart discards its answers.
 
-**Test,** expected to fail: `RangeIsolationScenarioTest.runThatIsLostDuringARestartDoesNotMakeTheNeighborUnreadable`.
+**Cost.** A merge starts one load window, 5 s, after the range's last new run. A loss that no holder has noticed yet can still be absorbed, like one just after the merge.
+
+**Test:** `RangeIsolationScenarioTest.runThatIsLostDuringARestartDoesNotMakeTheNeighborUnreadable`.

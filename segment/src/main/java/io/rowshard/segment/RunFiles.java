@@ -105,6 +105,12 @@ public interface RunFiles {
   int getRedundancy(FileInfo file);
 
   /**
+   * Returns whether the running processes of enough holders have recently confirmed an intact
+   * replica or shard of {@code file}. It starts the checks that a later call reflects.
+   */
+  boolean isConfirmedReadable(FileInfo file);
+
+  /**
    * Returns the repair of a file that {@link #needsRepair}, or null if it must be copied instead:
    * it is replicated, or no server may take its shards.
    */

@@ -80,6 +80,11 @@ final class InMemoryRunFiles implements RunFiles {
   }
 
   @Override
+  public boolean isConfirmedReadable(FileInfo file) {
+    return getRedundancy(file) >= 0;
+  }
+
+  @Override
   public int getRedundancy(FileInfo file) {
     return redundancyByFileId.getOrDefault(file.getFileId(), isDamaged(file) ? 1 : 2);
   }

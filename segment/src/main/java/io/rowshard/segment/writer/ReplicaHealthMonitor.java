@@ -36,8 +36,17 @@ final class ReplicaHealthMonitor {
   /** A report outlives this many check intervals, each of which would renew it. */
   private static final int DAMAGE_RETENTION_INTERVALS = 3;
 
+  private interface ReplicaPredicate {
+    boolean test(long fileId, int serverId);
+  }
+
   private static final class Holder {
     final Long2LongMap damageExpiryNanos = new Long2LongOpenHashMap(0);
+
+    // Both have only the files that isConfirmedReadable has asked about.
+    final Long2LongMap answerExpiryNanos = new Long2LongOpenHashMap(0);
+    final LongSet awaitedFileIds = new LongOpenHashSet(0);
+
     LongSet checkedFileIds = new LongOpenHashSet(0);
     LongList nextBatch = new LongArrayList();
     long incarnation;
@@ -95,12 +104,41 @@ final class ReplicaHealthMonitor {
 
   /** See {@link RunFiles#getRedundancy}. */
   int getRedundancy(FileInfo file) {
+    return computeRedundancy(file, (fileId, serverId) -> true);
+  }
+
+  /** See {@link RunFiles#isConfirmedReadable}. */
+  boolean isConfirmedReadable(FileInfo file) {
+    return computeRedundancy(file, this::hasRecentAnswer) >= 0;
+  }
+
+  /** Also renews an answer that is older than one check interval. */
+  private boolean hasRecentAnswer(long fileId, int serverId) {
+    Holder holder = getHolder(serverId);
+    long remainingNanos = holder.answerExpiryNanos.get(fileId) - context.getNowNanos();
+    if (remainingNanos < getRetentionNanos() - context.config().checkIntervalNanos()
+        && holder.awaitedFileIds.add(fileId)) {
+      holder.checkedFileIds.remove(fileId);
+      requestCheck(fileId, serverId);
+    }
+    return remainingNanos > 0;
+  }
+
+  private long getRetentionNanos() {
+    return DAMAGE_RETENTION_INTERVALS * context.config().checkIntervalNanos();
+  }
+
+  private int computeRedundancy(FileInfo file, ReplicaPredicate isCounted) {
     boolean isCoded = Replicas.isCoded(file);
     int intactCount = 0;
     for (int index = 0; index < file.getServerIdsCount(); index++) {
       int serverId = file.getServerIds(index);
       long fileId = isCoded ? file.getShardIds(index) : file.getFileId();
-      intactCount += placement.isLive(serverId) && !isDamaged(fileId, serverId) ? 1 : 0;
+      if (placement.isLive(serverId)
+          && !isDamaged(fileId, serverId)
+          && isCounted.test(fileId, serverId)) {
+        intactCount++;
+      }
     }
     return intactCount - (isCoded ? Limits.DATA_SHARD_COUNT : 1);
   }
@@ -151,8 +189,7 @@ final class ReplicaHealthMonitor {
 
   void reportDamage(long fileId, int serverId) {
     advanceVersion();
-    long retentionNanos = DAMAGE_RETENTION_INTERVALS * context.config().checkIntervalNanos();
-    getHolder(serverId).damageExpiryNanos.put(fileId, context.getNowNanos() + retentionNanos);
+    getHolder(serverId).damageExpiryNanos.put(fileId, context.getNowNanos() + getRetentionNanos());
   }
 
   /** Returns the holder's state, after starting a new interval if one is due. */
@@ -161,6 +198,11 @@ final class ReplicaHealthMonitor {
     long nowNanos = context.getNowNanos();
     long incarnation = placement.getIncarnation(serverId);
     if (holder.incarnation != incarnation || holder.intervalIndex != getIntervalIndex()) {
+      boolean hasRestarted = holder.incarnation != incarnation;
+      holder
+          .answerExpiryNanos
+          .values()
+          .removeIf((long expiryNanos) -> hasRestarted || expiryNanos <= nowNanos);
       holder.incarnation = incarnation;
       holder.intervalIndex = getIntervalIndex();
       holder.checkedFileIds = new LongOpenHashSet(0);
@@ -187,19 +229,28 @@ final class ReplicaHealthMonitor {
   private void sendBatch(int serverId, Holder holder) {
     LongList batch = holder.nextBatch;
     holder.nextBatch = new LongArrayList();
+    long incarnation = holder.incarnation;
     peers.call(
         serverId,
         Traffic.BULK,
         Methods.CHECK_REPLICAS,
         CheckReplicasRequest.newBuilder().addAllFileIds(batch).build(),
         response -> {
+          long expiryNanos = context.getNowNanos() + getRetentionNanos();
           holder.freeBytes = OptionalLong.of(response.getDiskFreeBytes());
           Iterables.concat(response.getMissingFileIdsList(), response.getCorruptFileIdsList())
               .forEach(fileId -> reportDamage(fileId, serverId));
+          batch.forEach(
+              (long fileId) -> {
+                if (holder.awaitedFileIds.remove(fileId) && holder.incarnation == incarnation) {
+                  holder.answerExpiryNanos.put(fileId, expiryNanos);
+                }
+              });
         },
         failure -> {
           advanceVersion();
           batch.forEach((long fileId) -> holder.checkedFileIds.remove(fileId));
+          batch.forEach((long fileId) -> holder.awaitedFileIds.remove(fileId));
         });
   }
 }

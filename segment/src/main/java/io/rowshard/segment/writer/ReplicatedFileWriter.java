@@ -148,6 +148,11 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     }
 
     @Override
+    public boolean isConfirmedReadable(FileInfo file) {
+      return healthMonitor.isConfirmedReadable(file);
+    }
+
+    @Override
     public @Nullable ShardRepair createShardRepair(FileInfo file) {
       if (!Replicas.isCoded(file)) {
         return null;

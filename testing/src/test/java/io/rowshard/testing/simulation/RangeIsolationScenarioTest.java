@@ -125,9 +125,6 @@ final class RangeIsolationScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new owner merges ranges before it has checked their replicas",
-      withExceptions = MultipleFailuresError.class)
   void runThatIsLostDuringARestartDoesNotMakeTheNeighborUnreadable() {
     // A server looks for merges every 5 s, and these delays cover that period.
     for (int delayMillis = 0; delayMillis < 5_000; delayMillis += 500) {
