@@ -7,13 +7,11 @@
 **Cause:** Only the quorum of coordinators decided who leads.
 
 **Fix:** Each coordinator counts the servers that called it in the last 5 s. The active one polls the standbys, and resigns if one has a higher count in five
-consecutive polls. Servers call a standby only while the active coordinator does not answer, and servers that are down call nobody. The resigned member then
+consecutive polls. Servers that are down call nobody. The resigned member then
 loses ties between equal zxids, so the change also works with two coordinators. A higher zxid still wins, as safety requires.
 
-**Cost:** One call a second to each standby, and new fields in `ElectionStatus` and `MemberSummary`. The change takes about 10 s. A leader that half of the
-servers reach keeps its term.
+**Cost:** One call a second to each standby, and new fields in `ElectionStatus` and `MemberSummary`. The change takes about 10 s.
 
 **Test:** `IsolatedLeaderTest`, `IsolationMonitorTest`.
 
-**Open:** If at most half of the servers miss the leader, and they are too many to be evicted, they stay without a coordinator. The counts cannot tell this from a
-partition in which no coordinator reaches more, where resigning would repeat forever. `resignsIfHalfOfTheServersReachOnlyAStandby` is expected to fail.
+[A later fix](bug-leader-without-some-servers.md) covers a leader that only some servers miss.

@@ -14,6 +14,7 @@ class IsolationMonitorTest {
   @CsvSource({
     "0, false, 0, false, false",
     "3, false, 2, false, false",
+    "2, false, 2, false, false",
     "2, false, 3, false, true",
     "5, true,  0, false, true",
     "5, true,  0, true,  false",
@@ -69,12 +70,11 @@ class IsolationMonitorTest {
         .isNull();
   }
 
-  /** All four servers could reach the standby, but only the two that miss the leader call it. */
+  /** Servers that reach the leader call the standby too, so equal counts mean a tie. */
   @Test
-  @ExpectedToFail("A standby does not learn that the leader's servers reach it too")
   void resignsIfHalfOfTheServersReachOnlyAStandby() {
     ElectionStatus standby =
-        ElectionStatus.newBuilder().setReachability(createReachability(2, false)).build();
+        ElectionStatus.newBuilder().setReachability(createReachability(4, false)).build();
 
     assertThat(IsolationMonitor.findResignationReason(createReachability(2, false), standby, true))
         .isNotNull();

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class HeartbeatSender {
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
 
+  /** Longer than {@link #TIMEOUT_NANOS}, so at most one probe of a standby is pending. */
+  private static final long STANDBY_PROBE_INTERVAL_NANOS = SECONDS.toNanos(2);
+
   /** How long a server may take to join, and its loop may be blocked before heartbeats end. */
   private static final long MAX_STATUS_DELAY_NANOS = SECONDS.toNanos(10);
 
@@ -47,6 +50,7 @@ public final class HeartbeatSender {
 
   private HeartbeatRequest status = HeartbeatRequest.getDefaultInstance();
   private long nextStatusNanos;
+  private long nextProbeNanos;
 
   /** Whether a heartbeat is due, and waits for the active coordinator's previous response. */
   private boolean isDeferred;
@@ -72,6 +76,7 @@ public final class HeartbeatSender {
     this.metadataVersion = metadataVersion;
     this.intervalNanos = intervalNanos;
     this.handler = handler;
+    nextProbeNanos = loop.getMonotonicNanos() + STANDBY_PROBE_INTERVAL_NANOS;
     channels =
         coordinator.getChannels().stream()
             .map(channel -> new RpcChannel(loop, network, channel.getAddress()))
@@ -145,6 +150,25 @@ public final class HeartbeatSender {
               .clearLoad()
               .clearMaxWriteLatencyMillis()
               .build();
+    }
+    if (activeIndex >= 0 && !isDeferred && loop.getMonotonicNanos() >= nextProbeNanos) {
+      probeStandbys(request.toBuilder().clearRangeLoads().clearLoad().build());
+    }
+  }
+
+  /**
+   * Lets each standby count the servers that reach it, so that an active coordinator which fewer
+   * reach can resign. The outcome is ignored.
+   */
+  private void probeStandbys(HeartbeatRequest request) {
+    nextProbeNanos = loop.getMonotonicNanos() + STANDBY_PROBE_INTERVAL_NANOS;
+    for (int index = 0; index < channels.size(); index++) {
+      if (index != activeIndex && !outstandingIndexes.get(index)) {
+        loop.observe(
+            channels.get(index).call(Methods.HEARTBEAT, request, TIMEOUT_NANOS),
+            response -> {},
+            failure -> {});
+      }
     }
   }
 

@@ -57,6 +57,19 @@ final class HeartbeatSenderTest {
     assertThat(responseCount).isEqualTo(8);
   }
 
+  /** A standby counts the servers that have called it in the last 5 s. */
+  @Test
+  void serverThatReachesTheActiveCoordinatorKeepsCallingTheStandby() {
+    for (int period = 0; period < 3; period++) {
+      int refusalCount = second.refusalCount;
+
+      sendStatuses(16);
+
+      assertThat(second.refusalCount - refusalCount).isBetween(1, 2);
+    }
+    assertThat(responseCount).isEqualTo(48);
+  }
+
   @Test
   void blockedLoopIsReportedAsAStallAndAfterTenSecondsAsSilence() {
     sender.sendStatus(STATUS.toBuilder().addFailedRangeIds(3).build());
