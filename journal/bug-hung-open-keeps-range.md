@@ -7,6 +7,11 @@ range.
 
 **Cause.** The coordinator moves an unopened range only when its owner reports a failed attempt. `Flush` retries without limit, so the attempt never fails.
 
-**Open.** No fix was attempted, for lack of time. The owner could report a recovery step that makes no progress.
+**Fix.** If all of a server's flushes have timed out or lost their connections for 15 s, `FlushFailures` logs the cause and the heartbeat reports a stall.
+`status` then shows the server as stalled, and the coordinator evicts it within the limits for stalled logs. None of its ranges could move or split without a flush.
+A timeout on the recovery itself was rejected, because it would interrupt slow recoveries that succeed.
 
-**Test,** expected to fail: `ImpairedOwnerScenarioTest.rangeOpensIfOnlyItsOwnerCannotFinishTheRecoveryFlush`.
+**Cost.** All ranges of that server fail over. It receives ranges again after its quarantine, as [before](open-failures.md#not-covered).
+Refusals for lack of space do not count, and a recovery that waits for session memory is not covered.
+
+**Tests:** `ImpairedOwnerScenarioTest.rangeOpensIfOnlyItsOwnerCannotFinishTheRecoveryFlush` and `ownerThatCannotFlushPassesItsPendingRecordsOn`.

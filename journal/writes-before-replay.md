@@ -37,7 +37,7 @@ an unlisted range, which had been harmless before the open, and now discarded ac
 | Timestamps | A replay raises them to the range's newest, so that expiry never reveals an overwritten cell. |
 | Order | A mutation that needs the replay is refused with the rest of its batch, and raises the replay's priority. |
 | Bounds | A range takes 16 MiB, within the [pending pool](../docs/admission.md#memory). A chain has two pending logs, so a third owner in a row takes none. |
-| A replay that fails | If the range must move or the log must shrink, the owner closes its log, which becomes an earlier log of the chain. |
+| A replay that fails | If the range must move, the owner closes its log, which becomes an earlier log of the chain. If the log must shrink, it now [copies the records](bug-one-replay-fails-over-all-ranges.md). |
 
 **Found by seed 4008156 at `b72c24d4`,** one of about 20,000. Each recovery decided the uncommitted tail by itself, which had been safe while an
 owner acknowledged nothing before its flush. But an evicted owner can still append to its own replica after the fence. After a restart of all

@@ -19,7 +19,9 @@ public interface EventLoop extends Executor {
   enum Pool {
     /** Log writes and syncs. */
     LOG,
-    /** Disk reads and decoding that a client waits for. */
+    /** Disk reads that a client waits for. */
+    DISK_READ,
+    /** Computation that a client waits for. It never blocks, so a hung disk cannot stop it. */
     READ,
     /** Other blocking I/O on replicas: run writes and syncs, background reads and scrubbing. */
     REPLICA,

@@ -59,7 +59,7 @@ final class NettyEventLoop implements EventLoop {
   private static int getMaxThreadCount(Pool pool) {
     return switch (pool) {
       case LOG -> 32; // Blocked on the device; one write in flight for each replicated log.
-      case READ -> 16;
+      case DISK_READ, READ -> 16;
       case REPLICA -> 48; // Blocked on the device; each flush and merge writes three replicas.
       case DELETE -> 4;
       case BACKUP -> 8;

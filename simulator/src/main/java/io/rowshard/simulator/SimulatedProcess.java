@@ -219,7 +219,7 @@ public final class SimulatedProcess implements EventLoop {
     long typicalNanos =
         switch (pool) {
           case LOG -> 100_000;
-          case READ -> 400_000;
+          case DISK_READ, READ -> 400_000;
           case REPLICA, DELETE, FLUSH -> 1_000_000;
           case COMPACTION, BACKUP -> 4_000_000;
         };

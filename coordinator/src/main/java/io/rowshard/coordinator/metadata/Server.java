@@ -38,6 +38,9 @@ public final class Server {
   /** The servers that last reported this one's replicas as late. */
   public int lateReportCount;
 
+  /** The open ranges whose runs the server has recently failed to read. */
+  public int unreadableRangeCount;
+
   public int incomingMoveCount;
   public int outgoingMoveCount;
 

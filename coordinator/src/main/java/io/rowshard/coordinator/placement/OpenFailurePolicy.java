@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a range that its owner keeps failing to open.
+ * Moves a range that its owner keeps failing to open or to read.
  *
  * <p>The coordinator cannot tell a local cause from one that affects every server, such as missing
  * replicas. So each further owner has twice as long, and an owner is held responsible only once
@@ -31,7 +31,13 @@ public final class OpenFailurePolicy {
   /** Bounds the moves when many servers fail at once, as they do while replicas are down. */
   private static final int MAX_MOVES_PER_TIMEOUT = 256;
 
-  /** The failures of one range since it was last open. */
+  /**
+   * Owners report no successful read, so reads count as restored after this many open timeouts
+   * without a failure. That exceeds the time in which a read times out on three holders in turn.
+   */
+  private static final int READ_RECOVERY_TIMEOUT_COUNT = 5;
+
+  /** The failures of one range since it was last open and readable. */
   private static final class Failures {
     final Set<Server> formerOwners = new LinkedHashSet<>();
     int moveCount;
@@ -40,6 +46,9 @@ public final class OpenFailurePolicy {
     int epoch;
 
     long firstFailureNanos;
+
+    /** Until this time, the range counts as unreadable if it is open in that epoch. */
+    long unreadableUntilNanos = Long.MIN_VALUE;
   }
 
   private final EventLoop loop;
@@ -74,6 +83,16 @@ public final class OpenFailurePolicy {
     }
   }
 
+  /** As {@link #recordFailures}, for open ranges. */
+  public void recordReadFailures(Log log, List<Long> rangeIds) {
+    for (long rangeId : rangeIds) {
+      Range range = metadata.getRange(rangeId);
+      if (range != null && range.getOwner() == log && range.isOpen()) {
+        recordFailure(range);
+      }
+    }
+  }
+
   private void recordFailure(Range range) {
     long nowNanos = loop.getMonotonicNanos();
     Failures failures = failuresByRange.computeIfAbsent(range, unused -> new Failures());
@@ -81,6 +100,10 @@ public final class OpenFailurePolicy {
       failures.epoch = range.getEpoch();
       failures.firstFailureNanos = nowNanos;
     }
+    failures.unreadableUntilNanos =
+        range.isOpen()
+            ? nowNanos + READ_RECOVERY_TIMEOUT_COUNT * config.openTimeoutNanos()
+            : Long.MIN_VALUE;
     long timeoutNanos =
         ExponentialBackoff.withMaxDoublings(config.openTimeoutNanos(), MAX_TIMEOUT_DOUBLINGS)
             .getDelayNanos(failures.moveCount);
@@ -119,7 +142,12 @@ public final class OpenFailurePolicy {
             .filter(server -> !failures.formerOwners.contains(server))
             .findFirst()
             .orElseThrow();
-    LOG.warn("Server {} cannot open range {}; moving it to {}", owner, range.id, target);
+    LOG.warn(
+        "Server {} cannot {} range {}; moving it to {}",
+        owner,
+        range.isOpen() ? "read" : "open",
+        range.id,
+        target);
     failures.formerOwners.add(owner);
     failures.moveCount++;
     periodMoveCount++;
@@ -128,22 +156,36 @@ public final class OpenFailurePolicy {
   }
 
   /**
-   * Removes the ranges that are open or deleted, and returns the owners that failed to open them.
-   * Those must be quarantined, or the balancer would refill them at once.
+   * Removes the ranges that are readable or deleted, and returns the owners that failed to serve
+   * them. Those must be quarantined, or the balancer would refill them at once. It also updates
+   * {@link Server#unreadableRangeCount}.
    */
   public Set<Server> removeResolvedFailures() {
     Set<Server> failedOwners = new LinkedHashSet<>();
+    long nowNanos = loop.getMonotonicNanos();
+    metadata.getServers().forEach(server -> server.unreadableRangeCount = 0);
     failuresByRange.forEach(
         (range, failures) -> {
           if (range.isOpen() && failures.moveCount > 0) {
-            Balancer.pinRange(range, loop.getMonotonicNanos(), config);
+            Balancer.pinRange(range, nowNanos, config);
+          }
+          if (isResolved(range, failures, nowNanos)) {
             failures.formerOwners.remove(range.getOwner().server);
             failedOwners.addAll(failures.formerOwners);
+          } else if (range.isOpen() && range.getEpoch() == failures.epoch) {
+            range.getOwner().server.unreadableRangeCount++;
           }
         });
     failuresByRange
-        .keySet()
-        .removeIf(range -> range.isOpen() || metadata.getRange(range.id) == null);
+        .entrySet()
+        .removeIf(
+            entry ->
+                isResolved(entry.getKey(), entry.getValue(), nowNanos)
+                    || metadata.getRange(entry.getKey().id) == null);
     return failedOwners;
+  }
+
+  private static boolean isResolved(Range range, Failures failures, long nowNanos) {
+    return range.isOpen() && nowNanos >= failures.unreadableUntilNanos;
   }
 }

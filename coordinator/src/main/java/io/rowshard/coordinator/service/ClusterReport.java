@@ -36,9 +36,13 @@ public final class ClusterReport {
                 .thenComparingLong(range -> -range.id)));
   }
 
-  /** Returns the number of the server's ranges that take no write now. */
+  /** Returns the number of the server's ranges that take no write now, or whose reads fail. */
   public static int countUnavailableRanges(Server server) {
-    return canCommit(server) ? server.getOpeningRangeCount() : server.getRanges().size();
+    int rangeCount = server.getRanges().size();
+    // The count of unreadable ranges is up to one tick old.
+    return canCommit(server)
+        ? Math.min(rangeCount, server.getOpeningRangeCount() + server.unreadableRangeCount)
+        : rangeCount;
   }
 
   private static boolean canCommit(Server server) {

@@ -137,6 +137,7 @@ public final class MembershipService {
     detector.recordHeartbeat(server, request);
     detector.watchConnection(server, responder);
     openFailurePolicy.recordFailures(log, request.getFailedRangeIdsList());
+    openFailurePolicy.recordReadFailures(log, request.getUnreadableRangeIdsList());
     replicas.recordHeartbeat(server, request.getReplicas());
     if (request.getRangeLoadsCount() > 0) {
       recordLoads(log, request.getRangeLoadsList());

@@ -7,7 +7,6 @@ import io.rowshard.protocol.proto.Reachability;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IsolationMonitorTest {
   @ParameterizedTest

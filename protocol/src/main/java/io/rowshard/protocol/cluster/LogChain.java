@@ -20,9 +20,15 @@ public final class LogChain {
               range.getDataLogId(), range.getDataEpoch(), range.getManifest().getFlushedLsn()));
     }
     for (PendingLog log : range.getPendingLogsList()) {
-      entries.add(new Entry(log.getLogId(), log.getEpoch(), 0));
+      entries.add(new Entry(log.getLogId(), log.getEpoch(), log.getSupersededLsn()));
     }
     return entries;
+  }
+
+  /** Returns whether a replay needs copies of records, which are older than their groups. */
+  public static boolean hasCopiedRecords(RangeRecord range) {
+    return range.getManifest().getHasCopiedRecords()
+        || range.getPendingLogsList().stream().anyMatch(log -> log.getSupersededLsn() > 0);
   }
 
   public static List<Integer> listLogIds(RangeRecord range) {

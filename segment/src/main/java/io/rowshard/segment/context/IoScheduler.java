@@ -62,6 +62,9 @@ public final class IoScheduler {
   private final Long2ObjectLinkedOpenHashMap<CompletableFuture<?>> runningOperations =
       new Long2ObjectLinkedOpenHashMap<>();
 
+  /** When the first of {@link #runningOperations} became the first. */
+  private long oldestSinceNanos;
+
   private long nextOperationId;
   private long virtualTime;
   private long runningBackgroundBytes;
@@ -83,10 +86,10 @@ public final class IoScheduler {
   /** Runs the blocking {@code task}, a read that a client waits for, in its turn. */
   public <T> CompletableFuture<T> submitRead(int byteCount, Callable<T> task) {
     if (byteCount <= ReadWindow.MAX_SMALL_READ_BYTES) {
-      return submitForeground(Pool.READ, task);
+      return submitForeground(Pool.DISK_READ, task);
     }
     measureLoopDelay();
-    return readWindow.scheduleRead(byteCount, () -> submitForeground(Pool.READ, task));
+    return readWindow.scheduleRead(byteCount, () -> submitForeground(Pool.DISK_READ, task));
   }
 
   /** Runs the blocking {@code task}, which transfers about {@code byteCount} bytes, in its turn. */
@@ -120,6 +123,14 @@ public final class IoScheduler {
     return runningOperations.isEmpty()
         ? CompletableFuture.completedFuture(null)
         : runningOperations.get(runningOperations.firstLongKey()).handle((value, failure) -> null);
+  }
+
+  /**
+   * Returns for how long the oldest running operation has been the oldest, or 0. Unlike its age,
+   * this excludes its wait behind other operations on a busy disk.
+   */
+  public long getOldestOperationNanos() {
+    return runningOperations.isEmpty() ? 0 : loop.getMonotonicNanos() - oldestSinceNanos;
   }
 
   /** Reports the time that the local disk or the local network took for an append of any log. */
@@ -214,8 +225,18 @@ public final class IoScheduler {
 
   private <T> CompletableFuture<T> trackOperation(CompletableFuture<T> operation) {
     long operationId = nextOperationId++;
+    if (runningOperations.isEmpty()) {
+      oldestSinceNanos = loop.getMonotonicNanos();
+    }
     runningOperations.put(operationId, operation);
-    observeEnd(operation, () -> runningOperations.remove(operationId));
+    observeEnd(
+        operation,
+        () -> {
+          if (runningOperations.firstLongKey() == operationId) {
+            oldestSinceNanos = loop.getMonotonicNanos();
+          }
+          runningOperations.remove(operationId);
+        });
     return operation;
   }
 

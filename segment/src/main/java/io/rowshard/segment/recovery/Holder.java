@@ -5,6 +5,8 @@ import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.SegmentInfo;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Peers.Traffic;
 import io.rowshard.segment.peer.SegmentMethods;
@@ -82,6 +84,15 @@ final class Holder {
   /** Returns whether this replica's return, or a declaration of its loss, could end a failure. */
   boolean isBlocking() {
     return !declaredLost && (!hasFile() || failure != null);
+  }
+
+  /** Returns whether a call is unanswered, or has failed without showing damage to the replica. */
+  boolean isUnreachable() {
+    if (failure == null) {
+      return response == null;
+    }
+    Code code = RpcException.getCode(failure);
+    return code != Code.CORRUPT && code != Code.NOT_FOUND;
   }
 
   @Override

@@ -11,13 +11,20 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A log's end or content cannot be established from the replicas that are available. */
-final class RecoveryBlockedException extends IOException {
+public final class RecoveryBlockedException extends IOException {
   private static final long serialVersionUID = 1L;
 
   private final ImmutableList<ReplicaId> missingReplicas;
+  private final ImmutableList<Integer> unreachableServerIds;
 
   RecoveryBlockedException(String message, List<ReplicaId> missingReplicas) {
+    this(message, missingReplicas, List.of());
+  }
+
+  private RecoveryBlockedException(
+      String message, List<ReplicaId> missingReplicas, List<Integer> unreachableServerIds) {
     super(message);
+    this.unreachableServerIds = ImmutableList.copyOf(unreachableServerIds);
     this.missingReplicas = ImmutableList.copyOf(missingReplicas);
   }
 
@@ -28,7 +35,8 @@ final class RecoveryBlockedException extends IOException {
                 ReplicaName.formatId(fileId),
                 reason,
                 holders.stream().map(Holder::toString).collect(joining("; "))),
-        holders.stream().filter(Holder::isBlocking).map(holder -> holder.replica).toList());
+        holders.stream().filter(Holder::isBlocking).map(holder -> holder.replica).toList(),
+        holders.stream().filter(Holder::isUnreachable).map(Holder::getServerId).toList());
   }
 
   /**
@@ -51,7 +59,13 @@ final class RecoveryBlockedException extends IOException {
     }
     return new RecoveryBlockedException(
         String.valueOf(failures.get(0).getMessage()),
-        failures.stream().flatMap(failure -> failure.missingReplicas.stream()).toList());
+        failures.stream().flatMap(failure -> failure.missingReplicas.stream()).toList(),
+        failures.stream().flatMap(failure -> failure.unreachableServerIds.stream()).toList());
+  }
+
+  /** Returns the holders that have not shown their replica to be missing or corrupt. */
+  public List<Integer> getUnreachableServerIds() {
+    return unreachableServerIds;
   }
 
   /**

@@ -171,7 +171,7 @@ public final class LocalDisk {
     context
         .loop()
         .observe(
-            context.loop().submit(Pool.READ, files::getSpace),
+            context.loop().submit(Pool.DISK_READ, files::getSpace),
             this::onSpaceMeasured,
             failure -> {
               LOG.warn("Cannot measure the free disk space: {}", failure.toString());

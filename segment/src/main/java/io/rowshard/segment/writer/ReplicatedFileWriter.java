@@ -13,7 +13,9 @@ import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.peer.ShardPlacement;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,8 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   private final LatenessPolicy latenessPolicy;
   private final SuspectProber suspectProber;
   private final List<RunWriter> runWriters = new ArrayList<>();
+  private final FlushFailures flushFailures;
+  private final Set<Long> unreachableFileIds = new HashSet<>();
   private int runCount;
   private boolean closed;
 
@@ -38,6 +42,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
       SegmentContext context, WriterContext writer, ReplicatedLog.Listener listener) {
     this.context = context;
     this.writer = writer;
+    this.flushFailures = new FlushFailures(context);
     this.healthMonitor = new ReplicaHealthMonitor(context, writer.peers(), writer.placement());
     this.runReader = new RunReader(context, writer.peers(), writer.placement(), healthMonitor);
     this.latenessPolicy = new LatenessPolicy(context.config().lateLogNanos());
@@ -63,6 +68,20 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   @Override
   public long getFileIdFloor() {
     return writer.fileIds().getFloor();
+  }
+
+  @Override
+  public long getIoStallNanos() {
+    long diskStallNanos =
+        context.scheduler().getOldestOperationNanos() - context.config().rpcTimeoutNanos();
+    return Math.max(diskStallNanos, flushFailures.getStallNanos());
+  }
+
+  @Override
+  public Set<Long> takeUnreachableFileIds() {
+    Set<Long> fileIds = Set.copyOf(unreachableFileIds);
+    unreachableFileIds.clear();
+    return fileIds;
   }
 
   @Override
@@ -111,6 +130,9 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
           new RunWriter(
               context, writer, writeClass, latenessPolicy, runCount++, runWriters::remove);
       runWriters.add(runWriter);
+      if (writeClass.isFlush()) {
+        flushFailures.observeFlush(runWriter.getResult());
+      }
       if (closed) {
         abortRun(runWriter);
       }
@@ -120,7 +142,14 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     @Override
     public CompletableFuture<ByteBuf> read(
         FileInfo file, long offset, int length, Priority priority) {
-      return runReader.read(file, offset, length, priority);
+      return runReader
+          .read(file, offset, length, priority)
+          .whenComplete(
+              (content, failure) -> {
+                if (failure != null && getRedundancy(file) >= 0) {
+                  unreachableFileIds.add(file.getFileId());
+                }
+              });
     }
 
     @Override

@@ -96,6 +96,11 @@ final class RunWriter implements RunFiles.Writer {
     return fileId;
   }
 
+  /** Returns the future of {@link #finish}, which also fails if an earlier append does. */
+  CompletableFuture<FileInfo> getResult() {
+    return result;
+  }
+
   /** Makes the file a shard, whose only replica is on {@code holder}. Call it before any append. */
   void setHolder(SegmentReplica holder) {
     replicas = List.of(holder);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.NettyRuntime;
 import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
@@ -50,6 +51,48 @@ final class IoSchedulerTest {
 
     assertThat(measureMibPerSecond(ofMillis(5), 0)).isGreaterThan(1000);
     assertThat(scheduler.isCongested()).isFalse();
+  }
+
+  @Test
+  void timeOfTheOldestOperationExcludesItsWaitBehindOthers() {
+    CompletableFuture<Void> first = new CompletableFuture<>();
+    CompletableFuture<Void> second = new CompletableFuture<>();
+    for (CompletableFuture<Void> operation : List.of(first, second)) {
+      CompletableFuture<Void> unused = scheduler.schedule(IoClass.FLUSH, 1, () -> operation);
+    }
+    simulation.runFor(ofSeconds(10));
+    assertThat(scheduler.getOldestOperationNanos()).isGreaterThan(ofSeconds(9).toNanos());
+
+    first.complete(null);
+    simulation.runFor(ofSeconds(1));
+    assertThat(scheduler.getOldestOperationNanos()).isBetween(1L, ofSeconds(2).toNanos());
+
+    second.complete(null);
+    simulation.runFor(ofSeconds(1));
+    assertThat(scheduler.getOldestOperationNanos()).isZero();
+  }
+
+  /** This needs real threads, because the simulator's pools are unbounded. */
+  @Test
+  void hungDiskReadsLeaveThreadsForDecoding() throws Exception {
+    CompletableFuture<Void> disk = new CompletableFuture<>();
+    try (NettyRuntime runtime = NettyRuntime.create("holder", disk::completeExceptionally)) {
+      EventLoop realLoop = runtime.getEventLoop();
+      CompletableFuture<Boolean> decoding =
+          runtime.call(
+              () -> {
+                IoScheduler realScheduler = new IoScheduler(realLoop);
+                for (int index = 0; index < 100; index++) {
+                  CompletableFuture<Void> unused = realScheduler.submitRead(1, disk::join);
+                }
+                return realLoop.submit(EventLoop.Pool.READ, () -> true);
+              });
+      try {
+        assertThat(decoding).succeedsWithin(ofSeconds(60));
+      } finally {
+        disk.complete(null);
+      }
+    }
   }
 
   @Test

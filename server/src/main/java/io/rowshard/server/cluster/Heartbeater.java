@@ -34,7 +34,9 @@ public final class Heartbeater {
   private final LongSupplier certificateExpiryMillis;
   private final ServerMetrics metrics;
   private final int logId;
+  private final SegmentService.Writer files;
   private final ReplicatedLog log;
+  private final RangeFailures rangeFailures;
   private final GarbageCollector garbageCollector;
 
   /** The report for the next heartbeat. */
@@ -57,7 +59,8 @@ public final class Heartbeater {
       LongSupplier certificateExpiryMillis,
       ServerMetrics metrics,
       int logId,
-      ReplicatedLog log,
+      SegmentService.Writer files,
+      RangeFailures rangeFailures,
       GarbageCollector garbageCollector) {
     this.loop = loop;
     this.clock = clock;
@@ -68,7 +71,9 @@ public final class Heartbeater {
     this.certificateExpiryMillis = certificateExpiryMillis;
     this.metrics = metrics;
     this.logId = logId;
-    this.log = log;
+    this.files = files;
+    this.log = files.getLog();
+    this.rangeFailures = rangeFailures;
     this.garbageCollector = garbageCollector;
 
     lastRowCount = metrics.writeRows.count();
@@ -95,8 +100,8 @@ public final class Heartbeater {
             .setReplicas(segments.getReplicaReport())
             .setRoundTripMillis(toMillis(roundTripNanos))
             .addAllRangeLoads(measuredRanges.stream().map(Heartbeater::describeLoad).toList())
-            .addAllFailedRangeIds(
-                ranges.stream().filter(Range::takeOpenFailure).map(Range::getId).toList())
+            .addAllFailedRangeIds(rangeFailures.takeFailedOpens(ranges))
+            .addAllUnreadableRangeIds(rangeFailures.takeFailedReads(ranges))
             .setRepairBacklogRunCount(engine.getRepairBacklogRunCount())
             .setCompactionBacklogBytes(engine.getCompactionBacklogBytes())
             .setPurging(isPurging)
@@ -156,7 +161,8 @@ public final class Heartbeater {
         MILLISECONDS.toNanos(
             LongMath.saturatedSubtract(
                 loop.getWallClockMillis(), certificateExpiryMillis.getAsLong()));
-    return Longs.max(log.getStallNanos(), identity.getStallNanos(), expiredNanos);
+    return Longs.max(
+        log.getStallNanos(), files.getIoStallNanos(), identity.getStallNanos(), expiredNanos);
   }
 
   private static RangeLoad describeLoad(Range range) {

@@ -23,6 +23,7 @@ public final class RangeLogPosition {
   private long memtableLogBytes;
   private long memtableLogOffset;
   private long flushedLsn;
+  private boolean hasCopiedRecords;
 
   /** Returns a mask with one bit set, for {@link #isWrittenIn}. */
   public static long getRowMask(ByteBuf buffer, int keyOffset, int keyLength) {
@@ -82,13 +83,40 @@ public final class RangeLogPosition {
     return frozenRowBytes;
   }
 
-  /** Returns the LSN up to which the store's runs hold every record. */
+  /** Returns the LSN up to which the store's runs hold every record without a later copy. */
   public long getFlushedLsn() {
     return flushedLsn;
   }
 
   public void onFlush(long lsn) {
     flushedLsn = lsn;
+    hasCopiedRecords = false;
+  }
+
+  /**
+   * Notes copies of pending records in the group {@code lsn}. The next flush must cover them, even
+   * if they stay incomplete: their sessions may expire, and a replay would then apply them again.
+   */
+  public void addCopies(long lsn) {
+    lastGroupRowMask = -1;
+    lastLsn = lsn;
+  }
+
+  /**
+   * Notes that the committed groups above {@code supersededLsn} hold a copy of every pending
+   * record. The originals stay needed until {@link #onManifestCommit} reports that LSN.
+   */
+  public void supersedeRecords(long supersededLsn, long copyLogOffset) {
+    maxRowBytes.enqueue(0);
+    uncoveredLsns.enqueue(supersededLsn + 1);
+    memtableLogOffset = copyLogOffset;
+    flushedLsn = supersededLsn;
+    hasCopiedRecords = true;
+  }
+
+  /** Returns whether records above {@link #getFlushedLsn} are older than their groups. */
+  public boolean hasCopiedRecords() {
+    return hasCopiedRecords;
   }
 
   public void onManifestCommit(long manifestFlushedLsn) {

@@ -1,5 +1,7 @@
 package io.rowshard.server.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
@@ -70,6 +72,11 @@ public final class PendingRecords {
 
   public boolean hasRecords(Range range) {
     return chunksByRange.containsKey(range);
+  }
+
+  /** Returns the chunks of a range that has records. They are valid while it is recovering. */
+  List<ByteBuf> listChunks(Range range) {
+    return List.copyOf(requireNonNull(chunksByRange.get(range)));
   }
 
   /**

@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * An owner that sends heartbeats and commits its log, but cannot serve a range that others could.
@@ -36,10 +34,22 @@ final class ImpairedOwnerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Failing run reads do not count against a server's health",
-      withExceptions = MultipleFailuresError.class)
-  void rangeIsReadableIfOnlyItsOwnerCannotReachItsRun() {
+  void rangeWithFailingReadsCountsAsUnavailableUntilItHasMoved() {
+    cutOwnerOffFromHolders();
+    CompletableFuture<?> read = scenario.client.get(TABLE, createKey(0));
+
+    simulation.runFor(Duration.ofSeconds(7));
+    assertThat(countUnavailableRanges()).isOne();
+
+    steps.assertAllSucceed(List.of(read));
+    assertThat(countUnavailableRanges()).isZero();
+  }
+
+  private int countUnavailableRanges() {
+    return simulation.await(scenario.getAdmin().getClusterStatus()).getUnavailableRangeCount();
+  }
+
+  private void cutOwnerOffFromHolders() {
     steps.saveRandomRows(TABLE, createKeys(100), 1_000);
     scenario.flushTable();
     List<Node> holders =
@@ -57,6 +67,11 @@ final class ImpairedOwnerScenarioTest {
     for (Node holder : holders) {
       scenario.network.block(owner.getMachine(), holder.getMachine());
     }
+  }
+
+  @Test
+  void rangeIsReadableIfOnlyItsOwnerCannotReachItsRun() {
+    cutOwnerOffFromHolders();
     // The owner has 60 s of failing reads in which to give up the range.
     for (int second = 0; second < 60; second++) {
       CompletableFuture<?> unused = scenario.client.get(TABLE, createKey(second));
@@ -67,9 +82,6 @@ final class ImpairedOwnerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An open that hangs without failing is never reported",
-      withExceptions = MultipleFailuresError.class)
   void rangeOpensIfOnlyItsOwnerCannotFinishTheRecoveryFlush() {
     discardRunWrites(machine -> true);
     Node owner = steps.killOwner();
@@ -78,6 +90,17 @@ final class ImpairedOwnerScenarioTest {
 
     steps.assertAllSucceed(List.of(scenario.observer.get(TABLE, KEY)));
     assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  @Test
+  void ownerThatCannotFlushPassesItsPendingRecordsOn() {
+    discardRunWrites(machine -> true);
+    Node owner = steps.killOwner();
+    discardRunWrites(machine -> machine == owner.getMachine());
+    scenario.save(Scenario.createPut("pending"));
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(scenario.readText("value")).isEqualTo("pending");
   }
 
   private void discardRunWrites(Predicate<SimulatedMachine> sourceSelector) {

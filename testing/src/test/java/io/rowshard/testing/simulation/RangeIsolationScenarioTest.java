@@ -25,8 +25,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A range whose runs are lost or unreachable must not affect others. Durations are virtual. */
 @ForEachSeed
@@ -40,9 +38,6 @@ final class RangeIsolationScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only closing the log releases the pending records of a blocked range",
-      withExceptions = MultipleFailuresError.class)
   void putToARangeWithALostRunFailsOverNoOtherRange() {
     Scenario scenario = new Scenario(seed);
     Simulation simulation = scenario.simulation;
