@@ -8,8 +8,8 @@ with "no replica of run".
 **Cause.** An owner first checks replicas about 2 s after an open, and `RangeMerger.isMergeable` treated unchecked ones as intact. A manifest has no key bounds
 for a run, so every read of the merged range needs it.
 
-**Fix.** A range is mergeable only once enough holders have confirmed each of its runs (`RunFiles.isConfirmedReadable`). A holder's restart discards its answers.
+**Fix.** A merge starts only once enough holders have confirmed each run of both ranges (`RunFiles.isConfirmedReadable`). A holder's restart discards its answers.
 
-**Cost.** A merge starts one load window, 5 s, after the range's last new run. A loss that no holder has noticed yet can still be absorbed, like one just after the merge.
+**Cost.** A merge can start one load window, 5 s, later. A loss that no holder has noticed yet can still be absorbed, like one just after the merge.
 
 **Test:** `RangeIsolationScenarioTest.runThatIsLostDuringARestartDoesNotMakeTheNeighborUnreadable`.

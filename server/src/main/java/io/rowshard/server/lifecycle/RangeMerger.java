@@ -3,6 +3,7 @@ package io.rowshard.server.lifecycle;
 import io.rowshard.protocol.cluster.RouteKey;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.RunFiles;
 import io.rowshard.server.ServerConfig;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;
@@ -41,6 +42,7 @@ final class RangeMerger {
   private final ServerConfig config;
   private final EventLoop loop;
   private final StorageClock clock;
+  private final RunFiles files;
   private final Flusher flusher;
   private final MetadataCommitter committer;
   private final ServerMetrics metrics;
@@ -49,12 +51,14 @@ final class RangeMerger {
       ServerConfig config,
       EventLoop loop,
       StorageClock clock,
+      RunFiles files,
       Flusher flusher,
       MetadataCommitter committer,
       ServerMetrics metrics) {
     this.config = config;
     this.loop = loop;
     this.clock = clock;
+    this.files = files;
     this.flusher = flusher;
     this.committer = committer;
     this.metrics = metrics;
@@ -101,7 +105,9 @@ final class RangeMerger {
       Range upper = rangesByStart.get(RouteKey.findRemovableEnd(lower.getRecord()));
       if (upper != null && startCount < MAX_MERGES_PER_WINDOW) {
         List<Range> pair = List.of(lower, upper);
-        if (pair.stream().allMatch(RangeMerger::isOpenWithoutSessions) && trimRuns(pair)) {
+        if (pair.stream().allMatch(RangeMerger::isOpenWithoutSessions)
+            && trimRuns(pair)
+            && confirmRuns(pair)) {
           closeRanges(new Release.Merge(lower, upper));
           startCount++;
         }
@@ -119,6 +125,20 @@ final class RangeMerger {
         ranges.stream().map(Range::getStore).filter(RangeStore::hasInheritedRuns).toList();
     untrimmedStores.forEach(RangeStore::trimInheritedRuns);
     return untrimmedStores.isEmpty();
+  }
+
+  /**
+   * Starts the replica checks of all runs of {@code ranges}, and returns whether each is confirmed
+   * readable. Until its holders answer, a new owner cannot tell a lost run from an intact one.
+   */
+  boolean confirmRuns(List<Range> ranges) {
+    boolean isConfirmed = true;
+    for (Range range : ranges) {
+      for (RunInfo run : range.getStore().getRuns()) {
+        isConfirmed &= files.isConfirmedReadable(run.getFile());
+      }
+    }
+    return isConfirmed;
   }
 
   private void closeRanges(Release.Merge merge) {
