@@ -124,7 +124,8 @@ public final class StorageServer {
                     config.tickNanos(),
                     handler),
             incarnation,
-            mapService::onMapChanged);
+            mapService::onMapChanged,
+            mapService::finishPolls);
     StorageServer server = new StorageServer(context, membership);
 
     clientRpc.register(Methods.WRITE, server::handleWrite);

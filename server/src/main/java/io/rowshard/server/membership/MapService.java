@@ -60,6 +60,9 @@ public final class MapService {
   private static final long MAX_CACHED_BYTES = 16 << 20;
   private static final String NO_LOG_MESSAGE = "the server has no open log, so its map may be old";
 
+  /** A server without a log receives no map, so a longer poll would hide changes from a client. */
+  private static final int MAX_WAIT_MILLIS_WITHOUT_LOG = 2_000;
+
   /** An estimate of the heap that a table name takes, apart from its text. */
   private static final int TABLE_NAME_OVERHEAD_BYTES = 56;
 
@@ -117,13 +120,13 @@ public final class MapService {
       this.responder = responder;
     }
 
-    void start() {
+    void start(int waitMillis) {
       hold =
           HeldRequest.tryHold(
               loop,
               client,
               estimateHeapBytes(request.getTableNamesList()),
-              MILLISECONDS.toNanos(request.getWaitMillis()),
+              MILLISECONDS.toNanos(waitMillis),
               this::finish);
       if (hold == null) {
         admission.refuseAsOverloaded(responder, "it holds " + polls.size() + " map requests");
@@ -201,8 +204,15 @@ public final class MapService {
     } else if (isAnswerable(request) || request.getWaitMillis() <= 0) {
       admission.getWriteScheduler().submit(new ResponseTask(client, request, responder));
     } else {
-      new Poll(client, discardUnknownFields(request), responder).start();
+      int maxWaitMillis = host == null ? MAX_WAIT_MILLIS_WITHOUT_LOG : Integer.MAX_VALUE;
+      new Poll(client, discardUnknownFields(request), responder)
+          .start(Math.min(request.getWaitMillis(), maxWaitMillis));
     }
+  }
+
+  /** Answers all polls. Call it when the log closes, so that their clients ask other servers. */
+  public void finishPolls() {
+    List.copyOf(polls).forEach(Poll::finish);
   }
 
   /** No table change returns before this server has it or its log is fenced. */

@@ -39,6 +39,7 @@ public final class Membership {
   private final Function<HeartbeatSender.ResponseHandler, HeartbeatSender> senderFactory;
   private final long incarnation;
   private final Runnable onMapChanged;
+  private final Runnable onLogClosed;
   private final CompletableFuture<Void> firstRegistration = new CompletableFuture<>();
   private Runnable rangeListener = () -> {};
   private @Nullable Registration registration;
@@ -52,12 +53,14 @@ public final class Membership {
       ClusterNetwork network,
       Function<HeartbeatSender.ResponseHandler, HeartbeatSender> senderFactory,
       long incarnation,
-      Runnable onMapChanged) {
+      Runnable onMapChanged,
+      Runnable onLogClosed) {
     this.context = context;
     this.network = network;
     this.senderFactory = senderFactory;
     this.incarnation = incarnation;
     this.onMapChanged = onMapChanged;
+    this.onLogClosed = onLogClosed;
 
     context.loop().observe(context.clock().awaitTime(), unused -> applyPendingAssignments());
   }
@@ -247,6 +250,7 @@ public final class Membership {
       if (closedHost != null) {
         closedHost.close();
       }
+      onLogClosed.run();
       // A live server attracts ranges and replicas, so one with a failed disk must stay out.
       context.identity().verifyWritable(Membership.this::register);
     }

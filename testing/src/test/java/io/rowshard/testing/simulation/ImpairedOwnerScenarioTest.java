@@ -6,6 +6,8 @@ import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.segment.peer.SegmentMethods;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -101,6 +103,31 @@ final class ImpairedOwnerScenarioTest {
     simulation.runFor(Duration.ofSeconds(30));
 
     assertThat(scenario.readText("value")).isEqualTo("pending");
+  }
+
+  @Test
+  void evictedServerWithoutACoordinatorEndsItsClientsMapPolls() {
+    Node owner = scenario.getOwner();
+    for (Node coordinator : scenario.cluster.getCoordinators()) {
+      scenario.network.block(owner.getMachine(), coordinator.getMachine());
+    }
+    CompletableFuture<?> earlierPoll = startMapPoll(owner);
+    scenario.awaitOwnerOtherThan(owner);
+    simulation.runUntil(() -> scenario.getCount("server.log.closures") > 0);
+    CompletableFuture<?> laterPoll = startMapPoll(owner);
+
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(earlierPoll).isCompleted();
+    assertThat(laterPoll).isCompleted();
+  }
+
+  private CompletableFuture<?> startMapPoll(Node server) {
+    GetMapRequest request =
+        GetMapRequest.newBuilder().setVersion(Long.MAX_VALUE).setWaitMillis(40_000).build();
+    return scenario
+        .openChannel(server)
+        .call(Methods.GET_MAP, request, Duration.ofMinutes(1).toNanos());
   }
 
   private void discardRunWrites(Predicate<SimulatedMachine> sourceSelector) {
