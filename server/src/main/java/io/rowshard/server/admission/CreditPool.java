@@ -35,7 +35,6 @@ public final class CreditPool {
   public record Waiter(
       ClientAccount client,
       int requestedBytes,
-      int minBytes,
       long oldestRowNanos,
       long startNanos,
       long sequence,
@@ -92,21 +91,13 @@ public final class CreditPool {
     return Ints.saturatedCast(limitBytes / (2 + waiters.size()));
   }
 
-  /**
-   * Queues a client. {@code grantListener} gets the size of its credit, at least {@code minBytes},
-   * in a later step.
-   */
+  /** Queues a client. {@code grantListener} gets the size of its credit, in a later step. */
   public Waiter addWaiter(
-      ClientAccount client,
-      int requestedBytes,
-      int minBytes,
-      long oldestRowNanos,
-      IntConsumer grantListener) {
+      ClientAccount client, int requestedBytes, long oldestRowNanos, IntConsumer grantListener) {
     Waiter waiter =
         new Waiter(
             client,
             requestedBytes,
-            minBytes,
             oldestRowNanos,
             loop.getMonotonicNanos(),
             nextSequence++,
@@ -123,7 +114,6 @@ public final class CreditPool {
         new Waiter(
             waiter.client(),
             waiter.requestedBytes(),
-            waiter.minBytes(),
             Math.min(waiter.oldestRowNanos(), oldestRowNanos),
             waiter.startNanos(),
             waiter.sequence(),
@@ -200,11 +190,10 @@ public final class CreditPool {
       Waiter waiter = waiters.first();
       removeWaiter(waiter);
       ClientAccount client = waiter.client();
-      int shareBytes =
+      int byteCount =
           Math.min(
               waiter.estimateBacklogBytes(loop.getMonotonicNanos()),
               Math.max(MIN_CREDIT_BYTES, getShareBytes()));
-      int byteCount = Math.max(waiter.minBytes(), shareBytes);
       revokeCredit(client);
       client.credit =
           new Credit(

@@ -3,7 +3,6 @@ package io.rowshard.server.write;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.Redirect;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.cluster.ClusterMap;
@@ -154,7 +153,6 @@ public final class CreditService {
     private final List<RangeKey> watchedRanges = new ArrayList<>();
 
     private final int requestedBytes;
-    private final int minBytes;
     private final long[] firstRowNanos;
     private final boolean waitsForRange;
     private @Nullable HeldRequest hold;
@@ -171,7 +169,6 @@ public final class CreditService {
             new RangeKey(request.getRangeIds(i), request.getEpochs(i), request.getNeedsReplay(i)));
       }
       requestedBytes = request.getByteCount();
-      minBytes = Math.min(request.getMinByteCount(), Limits.MAX_MUTATION_BYTES);
       waitsForRange = request.getWaitsForRange();
     }
 
@@ -193,7 +190,7 @@ public final class CreditService {
       if (waiter != null) {
         waiter = credits.promoteWaiter(waiter, oldestRowNanos);
       } else if (oldestRowNanos != Long.MAX_VALUE) {
-        waiter = credits.addWaiter(client, requestedBytes, minBytes, oldestRowNanos, this::respond);
+        waiter = credits.addWaiter(client, requestedBytes, oldestRowNanos, this::respond);
       } else if (!waitsForRange) {
         respond(0);
         return;

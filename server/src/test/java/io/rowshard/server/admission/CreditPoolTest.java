@@ -63,12 +63,12 @@ final class CreditPoolTest {
   }
 
   @Test
-  void creditCountsAWholeLargeRow() {
-    LongStream.range(0, 120).forEach(index -> addWaiter(4 << 20, 10_000_000, index));
+  void largeBacklogsDoNotWaitForEachOthersCredits() {
+    LongStream.range(0, 40).forEach(index -> addWaiter(2_200_000, index));
 
     runSteps();
 
-    assertThat(grants).extracting(Grant::byteCount).containsExactly(10_000_000);
+    assertThat(grants).hasSizeGreaterThan(20);
   }
 
   @Test
@@ -134,16 +134,10 @@ final class CreditPoolTest {
 
   @CanIgnoreReturnValue
   private CreditPool.Waiter addWaiter(int requestedBytes, long oldestRowNanos) {
-    return addWaiter(requestedBytes, /* minBytes= */ 1, oldestRowNanos);
-  }
-
-  @CanIgnoreReturnValue
-  private CreditPool.Waiter addWaiter(int requestedBytes, int minBytes, long oldestRowNanos) {
     ClientAccount client = new ClientAccount(new FakePeer(), MemoryBudget.divide(1 << 30));
     return pool.addWaiter(
         client,
         requestedBytes,
-        minBytes,
         oldestRowNanos,
         byteCount -> grants.add(new Grant(client, oldestRowNanos, byteCount)));
   }

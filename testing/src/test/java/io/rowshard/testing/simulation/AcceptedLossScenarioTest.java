@@ -109,6 +109,17 @@ final class AcceptedLossScenarioTest {
   }
 
   @Test
+  void futureTimestampOfALostCellRefusesNoNewEvent() {
+    long futureMillis = scenario.observerProcess.getWallClockMillis() + 3_600_000;
+    scenario.save(Scenario.createPut("future").timestamp(futureMillis));
+    scenario.save(createIncrement(1));
+    loseRunBeforeIncrement(10);
+
+    Increment increment = createKeyedIncrement(TABLE, scenario.observerProcess.getWallClockMillis());
+    assertThat(scenario.save(increment).getLong("count")).isEqualTo(12);
+  }
+
+  @Test
   void lostSegmentCountsNeitherARetryNorAReplayTwice() {
     scenario.blockReplies();
     Increment increment =

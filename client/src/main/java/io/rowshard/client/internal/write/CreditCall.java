@@ -58,11 +58,9 @@ final class CreditCall {
         CreditRequest.newBuilder()
             .setWaitMillis((int) NANOSECONDS.toMillis(waitNanos))
             .setWaitsForRange(waitsForRange);
-    int minByteCount = Integer.MAX_VALUE;
     for (RangeQueue range :
         ranges.subList(0, Math.min(ranges.size(), Limits.MAX_REQUEST_MUTATION_COUNT))) {
       PendingWrite head = requireNonNull(range.getHead());
-      minByteCount = Math.min(minByteCount, head.getEncoding().length);
       builder
           .addRangeIds(range.rangeId)
           .addEpochs(range.epoch)
@@ -72,7 +70,6 @@ final class CreditCall {
     request =
         builder
             .setByteCount((int) Math.min(backlogBytes, context.tuning().maxRequestBytes()))
-            .setMinByteCount(minByteCount)
             .build();
   }
 
