@@ -56,11 +56,21 @@ public final class Manifests {
 
   /** Returns an upper bound on the timestamps of the cells and idempotency keys of {@code run}. */
   public static long computeMaxTimestampMillis(RunInfo run) {
+    return Math.max(
+        run.getNewestTimestampMillis() + getLeadMillis(run, ROW_LEAD_INDEX),
+        computeMaxEventTimeMillis(run));
+  }
+
+  /** Returns an upper bound on the event times of the idempotency keys in {@code run}. */
+  public static long computeMaxEventTimeMillis(RunInfo run) {
+    return run.getNewestTimestampMillis() + getLeadMillis(run, KEY_LEAD_INDEX);
+  }
+
+  private static long getLeadMillis(RunInfo run, int fieldIndex) {
     LongList fields = getSummaryFields(run);
     boolean hasLeads =
         fields.size() > KEY_LEAD_INDEX && fields.getLong(0) >= FIRST_VERSION_WITH_LEADS;
-    return run.getNewestTimestampMillis()
-        + (hasLeads ? Math.max(fields.getLong(ROW_LEAD_INDEX), fields.getLong(KEY_LEAD_INDEX)) : 0);
+    return hasLeads ? fields.getLong(fieldIndex) : 0;
   }
 
   /** Returns whether {@code run} has hashed idempotency keys, which precede older rows. */

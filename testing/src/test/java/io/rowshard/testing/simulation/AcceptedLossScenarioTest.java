@@ -115,7 +115,8 @@ final class AcceptedLossScenarioTest {
     scenario.save(createIncrement(1));
     loseRunBeforeIncrement(10);
 
-    Increment increment = createKeyedIncrement(TABLE, scenario.observerProcess.getWallClockMillis());
+    Increment increment =
+        createKeyedIncrement(TABLE, scenario.observerProcess.getWallClockMillis());
     assertThat(scenario.save(increment).getLong("count")).isEqualTo(12);
   }
 
