@@ -6,13 +6,15 @@
 
 **Cause.** After a restart of all nodes, expiry [catches up slowly](bug-clock-jump-failover.md), and a purge used that late time.
 
-**Fix.** A purge expires its table's cells by the voted time.
+**Fix.** Such a purge erases everything else, and ends with `PURGE_INCOMPLETE`. A first version expired the cells by the voted time instead. A second model-run attempt
+showed that it deleted live rows after a restart with wrong clocks.
 
-**Cost.** A purge after a restart of all nodes with most clocks ahead removes cells early. It leaves the idempotency keys.
+**Cost.** No purge of a table with a time to live succeeds until expiry has caught up. `TableRecord.purge_precedes_expiry` is a new stored field.
 
 **Open: no safe fix exists for reads.** An outage of 40 days and a restart with clocks 40 days ahead give every node the same files and the same clock readings.
 An increment must start from 0 in the first case, and from the stored counter in the second. Hiding cells without deleting them does not help, since that increment
 replaces the counter. Refusing the requests would block every scan for as long as the outage lasted. Late expiry is the one choice that loses nothing.
+A snapshot records the lifetimes that remain by the late time, so a purge of its restored table keeps those cells.
 A shorter outage also delays expiry until a quorum of clocks is back.
 
-**Tests.** `LateExpiryScenarioTest.purgeAfterLongOutageCoversExpiredCells`. `firstReadAfterLongOutageReturnsNoExpiredCell` is expected to fail.
+**Tests.** `LateExpiryScenarioTest.purgeIsIncompleteUntilExpiryHasCaughtUp`. `firstReadAfterLongOutageReturnsNoExpiredCell` is expected to fail.

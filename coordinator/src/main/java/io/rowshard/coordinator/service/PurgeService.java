@@ -108,6 +108,7 @@ public final class PurgeService {
       this.tableName = tableName;
       this.table = table;
       version = table == null ? Long.MAX_VALUE : table.getInfo().getPurgeVersion();
+      result.setPrecedesExpiry(table != null && table.record.getPurgePrecedesExpiry());
     }
 
     private PurgeStatus pollStatus() {

@@ -193,18 +193,20 @@ final class TableCommands {
     }
   }
 
-  /** Makes the owners purge all that is obsolete now, or expired at {@code timeMillis}. */
+  /**
+   * Makes the owners purge all that is obsolete or expired now. {@code timeMillis} is the vote's.
+   */
   void startPurge(String name, long baseVersion, long timeMillis) throws RpcException {
     Table table = PurgeService.findPurgeableTable(metadata, name);
     if (table != null && table.getInfo().getPurgeVersion() <= baseVersion) {
+      TableInfo.Builder info = recordCutoffs(table.getInfo());
+      long dueCutoffMillis =
+          TableExpiry.computeRowCutoffMillis(table.getInfo(), timeMillis - TableExpiry.STEP_MILLIS);
       metadata.putTable(
           table.record.toBuilder()
               .setPurgeUnfinished(true)
-              .setTable(
-                  recordCutoffs(table.getInfo())
-                      .setExpiredBeforeMillis(
-                          TableExpiry.computeRowCutoffMillis(table.getInfo(), timeMillis))
-                      .setPurgeVersion(metadata.getMap().getVersion() + 1)));
+              .setPurgePrecedesExpiry(info.getExpiredBeforeMillis() < dueCutoffMillis)
+              .setTable(info.setPurgeVersion(metadata.getMap().getVersion() + 1)));
       LOG.info("Started a purge of table '{}'", name);
     }
   }

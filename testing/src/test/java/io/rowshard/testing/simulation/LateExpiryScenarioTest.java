@@ -154,9 +154,13 @@ final class LateExpiryScenarioTest {
   }
 
   private void restartAfterLongOutage() {
+    restartAfterOutage(Duration.ofDays(8));
+  }
+
+  private void restartAfterOutage(Duration outage) {
     List<Node> nodes = scenario.cluster.getNodes();
     nodes.forEach(node -> node.getMachine().cutPower());
-    nodes.forEach(node -> node.getMachine().jumpWallClock(Duration.ofDays(8)));
+    nodes.forEach(node -> node.getMachine().jumpWallClock(outage));
     nodes.forEach(Node::start);
   }
 
@@ -196,15 +200,19 @@ final class LateExpiryScenarioTest {
   }
 
   @Test
-  void purgeAfterLongOutageCoversExpiredCells() {
-    restartAfterLongOutage();
-    byte[] liveKey = Bytes.concat(KEY, toBytes("live"));
-    scenario.simulation.await(
-        writeWithNewClient("later", new Put(TABLE, liveKey).add("value", toBytes("live"))));
+  void purgeIsIncompleteUntilExpiryHasCaughtUp() {
+    restartAfterOutage(Duration.ofMinutes(16));
+    scenario.simulation.runFor(Duration.ofSeconds(10));
     scenario.simulation.await(scenario.getAdmin().startPurge(TABLE));
+    CompletableFuture<?> early = scenario.getAdmin().finishPurge(TABLE, progress -> {});
+    scenario.simulation.runUntil(early::isDone);
 
+    assertThatThrownBy(early::join).hasMessageContaining("expiry has not caught up");
+    assertThat(scenario.readText("value")).as("the clocks may be wrong").isEqualTo("first");
+
+    scenario.simulation.runFor(Duration.ofMinutes(16));
+    scenario.simulation.await(scenario.getAdmin().finishPurge(TABLE, progress -> {}));
     assertThat(scenario.simulation.await(scenario.observer.get(TABLE, KEY))).isEmpty();
-    assertThat(scenario.simulation.await(scenario.observer.get(TABLE, liveKey))).isPresent();
   }
 
   @Test

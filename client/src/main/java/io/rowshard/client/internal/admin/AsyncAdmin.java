@@ -440,6 +440,9 @@ public final class AsyncAdmin {
     if (status.getUnreachableServersCount() > 0) {
       holders.add("the unreachable servers " + status.getUnreachableServersList());
     }
+    if (status.getPrecedesExpiry()) {
+      holders.add("the table, whose expiry has not caught up with the clocks since an outage,");
+    }
     if (holders.length() == 0) {
       operation.complete(new PurgeResult(List.copyOf(status.getRemovedServersList())));
     } else {
