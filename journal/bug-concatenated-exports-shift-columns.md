@@ -6,7 +6,7 @@
 
 **Cause.** Import rejected the second header as one bad record, or stored it as a row, and read on with the first.
 
-**Fix.** It stops at a different header: before any write for an export, and at that line for other files. Without `_rowshard`, a header has the first one's names in another order, or the key column's name in its place together with another name or a byte order mark.
+**Fix.** It stops at a different header: before any write for an export, and at that line for other files. Without `_rowshard`, a header has the key column's name together with another name of the first one, or with a byte order mark. A first version missed a moved key column, and took an empty field for the name of an unnamed one; a model-run attempt to break it showed both.
 
 **Cost.** A real record of that form needs JSON Lines. A plain header that shares only the key column is a valid record, and is imported as one.
 

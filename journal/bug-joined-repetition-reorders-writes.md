@@ -3,8 +3,8 @@
 - **Found by** a model-run attempt to break the client's fixes.
 - **Symptom:** a thread repeated a failed delete and put of one row, after another thread had repeated only the put. Its flush succeeded, and the row was absent.
 - **Cause:** the put [joined](bug-own-failures-not-listed.md) the other thread's repetition, which preceded the delete.
-- **Fix:** while a repeated copy is reachable, the client records its later writes to that row. If one lies between the repetition and a duplicate, the duplicate fails with
-  `ALREADY_SAVED`, unless all are unconditional increments, which commute.
-- **Rejected:** sending idempotent duplicates again. If both threads repeat a delete and an increment, the second delete would lose the counter.
-- **Cost:** if two threads each repeat several puts of one row, the later one gets errors although the row is correct. A retry loop must not repeat that code.
-- **Test:** `RepeatedFailureTest.duplicatePutThatCannotFollowAnEarlierWriteFails`, `duplicateAfterADeleteAwaitsThePendingRepetition`.
+- **Fix:** copies of puts and deletes are always sent. So is that of an increment or append after the client's own put or delete of one of its columns; otherwise repeating
+  a delete and an increment twice would lose the counter.
+- **Rejected:** refusing a duplicate after any other write to its row. Another model-run attempt showed that a thread that repeated a whole batch then never succeeded.
+- **Cost:** if that put or delete covered only some of the columns, or had no effect, the others count twice, as they do for a rebuilt mutation.
+- **Test:** `RepeatedFailureTest.repeatedPutFollowsTheEarlierWritesOfItsThread`, `repeatedResetAndIncrementLeaveOne`, `repeatedPutOfAnotherColumnAndIncrementLeaveOne`.

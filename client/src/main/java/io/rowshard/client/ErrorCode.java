@@ -40,10 +40,5 @@ public enum ErrorCode {
   /** Some writes failed; see {@link FlushException#getFailures}. */
   WRITES_FAILED,
   /** A defect, or a reply that violates the protocol. */
-  INTERNAL,
-  /**
-   * An earlier write of this {@link WriteException#getMutation} was saved, and the client has
-   * written the row since. Do not repeat it.
-   */
-  ALREADY_SAVED
+  INTERNAL
 }

@@ -46,10 +46,9 @@ public final class WriteException extends RowshardException {
    * Returns a copy with the effect that the mutation had when {@code write} was called; its columns
    * may be sorted and combined. The copy {@linkplain Mutation#equals equals} the original.
    *
-   * <p>To repeat the write, pass this copy to {@code write}. One client saves the unchanged copy at
-   * most once. A further write of it has no effect: it reports {@link WriteResult#isDuplicate}, or
-   * fails with {@link ErrorCode#ALREADY_SAVED} if that would misstate the order of the row's
-   * writes.
+   * <p>To repeat the write, pass this copy to {@code write}. One client saves the unchanged copy of
+   * an increment or append once. A further write of it reports {@link WriteResult#isDuplicate},
+   * unless this client has since put or deleted one of its columns, a column range or the row.
    */
   public Mutation getMutation() {
     return mutation;

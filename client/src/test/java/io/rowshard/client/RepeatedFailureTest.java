@@ -153,35 +153,45 @@ final class RepeatedFailureTest {
   }
 
   @Test
-  void duplicatePutThatCannotFollowAnEarlierWriteFails() {
+  void repeatedPutFollowsTheEarlierWritesOfItsThread() {
     Mutation copy = listFailureTwice(createPut("a", "second"));
     test.await(writeAndFlushOnOtherThread(copy));
 
     test.await(client.write(createPut("a", "first")));
-    WriteException failure = test.awaitFailure(client.write(copy));
+    test.await(client.write(copy));
 
-    assertThat(failure.getCode()).isEqualTo(ErrorCode.ALREADY_SAVED);
-    assertThat(failure.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
-    assertThat(getListedMutation(client.flush())).isEqualTo(copy);
-    assertThat(test.awaitFailure(client.write(failure.getMutation())).getCode())
-        .isEqualTo(ErrorCode.ALREADY_SAVED);
-    assertThat(test.cluster.getCell("t", "a", "c")).isEqualTo(encode("first"));
+    assertThat(test.cluster.getCell("t", "a", "c")).isEqualTo(encode("second"));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void duplicateAfterADeleteAwaitsThePendingRepetition(boolean isSaved) {
+  void repeatedResetAndIncrementLeaveOne(boolean isRowDelete) {
     Mutation copy = listFailureTwice();
-    test.getServer(0).refusal = isSaved ? null : WriteOutcome.DENIED;
-    var unusedRepetition = client.write(copy);
-    var unusedDelete = client.write(new Delete("t", encode("a")));
-    var unusedFlush = client.flush();
-    var duplicate = client.write(copy);
+    Mutation reset =
+        isRowDelete
+            ? new Delete("t", encode("a"))
+            : new Put("t", encode("a")).add("n", new byte[Long.BYTES]);
 
-    assertThat(getListedMutation(client.flush())).isEqualTo(copy);
-    assertThat(duplicate).isDone();
-    assertThat(test.awaitFailure(duplicate).getCode())
-        .isEqualTo(isSaved ? ErrorCode.ALREADY_SAVED : ErrorCode.REFUSED);
+    for (int i = 0; i < 2; i++) {
+      var unusedReset = client.write(reset);
+      var unusedIncrement = client.write(copy);
+    }
+
+    test.await(client.flush());
+    assertThat(test.getCounter("a")).isOne();
+  }
+
+  @Test
+  void repeatedPutOfAnotherColumnAndIncrementLeaveOne() {
+    Mutation copy = listFailureTwice();
+
+    for (int i = 0; i < 2; i++) {
+      var unusedPut = client.write(createPut("a", "value"));
+      var unusedIncrement = client.write(copy);
+    }
+
+    test.await(client.flush());
+    assertThat(test.getCounter("a")).isOne();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.rowshard.cli.data;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -117,10 +118,16 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
     sharedNames.retainAll(new HashSet<>(fields));
     sharedNames.remove("");
     int nameIndex = names.indexOf(fields.get(keyIndex));
-    return sharedNames.size() == fields.size()
-        || (isFirst && nameIndex >= 0 && (nameIndex != keyIndex || names.size() > fields.size()))
-        || (nameIndex == keyIndex
-            && (sharedNames.size() > 1 || !names.get(0).equals(record.get(0))));
+    if (nameIndex < 0) {
+      return false;
+    }
+    boolean mayFollowTitle =
+        isFirst
+            && !fields.get(keyIndex).isEmpty()
+            && names.stream().allMatch(name -> Doubles.tryParse(name) == null);
+    return sharedNames.size() > 1
+        || (mayFollowTitle && (nameIndex != keyIndex || names.size() > fields.size()))
+        || (nameIndex == keyIndex && !names.get(0).equals(record.get(0)));
   }
 
   static boolean hasMetadata(List<String> fields) {

@@ -137,6 +137,7 @@ final class FileRoundTripTest {
         "key,fuel,_rowshard\na,1,\nid,speed,weight,_rowshard\nb,3,4,",
         "key,fuel,speed\na,1,2\nkey,speed,weight\nb,3,4",
         "Sorted by,key\n\nkey,fuel\na,1",
+        "key,speed,fuel\na,1,2\nweight,key,speed\n3,b,4",
         "key,fuel\na,1\n\ufeffkey,speed\nb,3",
         "key,fuel,speed\na,1,2\nspeed,key,fuel\n3,b,4"
       })
@@ -148,7 +149,22 @@ final class FileRoundTripTest {
 
   @Test
   void recordsMayContainNamesOfTheHeader() throws IOException {
-    assertThat(readRows(openCsv("key,name,type\nkey,a,b\nname,key,text"))).hasSize(2);
+    assertThat(readRows(openCsv("key,name,type\nkey,a,b\nid,key,text"))).hasSize(2);
+    assertThat(readRows(openCsv("key,kind,name\n1,key,door"))).hasSize(1);
+  }
+
+  @Test
+  void emptyFieldIsNotTheNameOfAnUnnamedKeyColumn() throws IOException {
+    FileOptions options = new FileOptions();
+    options.keyColumn = "";
+    RecordReader reader =
+        new CsvRecordReader(
+            openText(",speed,fuel\na,fast,\nb,slow,low"),
+            options,
+            new CsvReadOptions(),
+            new PrintWriter(new StringWriter()));
+
+    assertThat(readRows(reader)).hasSize(2);
   }
 
   @Test

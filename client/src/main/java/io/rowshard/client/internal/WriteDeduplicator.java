@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import io.rowshard.client.ErrorCode;
-import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
@@ -16,6 +15,7 @@ import io.rowshard.client.internal.write.PendingWrite;
 import io.rowshard.client.internal.write.WriteBuffer;
 import java.nio.ByteBuffer;
 import java.util.LinkedList;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a client's writes to its buffer, so that a failure's {@link WriteException#getMutation} is
- * saved at most once. A failure reaches its future, the listener and several flushes, and each
- * recipient may repeat it.
+ * saved at most once if it increments or appends. A failure reaches its future, the listener and
+ * several flushes, and each recipient may repeat it.
  *
- * <p>The first write of that mutation is its {@link Repetition}. Until that fails without effect,
- * each further write is a {@link Duplicate}, which is not sent. Thread-safe. No user code runs
- * under the lock.
+ * <p>The first write of that mutation is its {@link Repetition}. Until that fails without effect or
+ * is overwritten, each further write is a {@link Duplicate}, which is not sent. Thread-safe. No
+ * user code runs under the lock.
  */
 public final class WriteDeduplicator {
   /** Separates the writes of a mutation on another client, or after a modification. */
@@ -36,27 +36,13 @@ public final class WriteDeduplicator {
 
   private record RowId(String table, ByteString key) {}
 
-  /** The sequences of this client's latest writes to a row that has a repetition. */
-  private static final class RowHistory {
-    long lastSequence;
-    long lastNonCommutativeSequence;
-
-    boolean hasConflictAfter(long sequence, Mutation mutation) {
-      return (isCommutative(mutation) ? lastNonCommutativeSequence : lastSequence) > sequence;
-    }
-  }
-
   /** The future of a write that takes its outcome from a {@link Repetition}. */
   private static final class Duplicate extends Completion<WriteResult> {
-    /** Replaces a success, if that would misstate the order of the row's writes. */
-    final @Nullable WriteException orderFailure;
-
     /** Null once a failure is recorded. */
     @Nullable Batch batch;
 
-    Duplicate(Batch batch, @Nullable WriteException orderFailure) {
+    Duplicate(Batch batch) {
       this.batch = batch;
-      this.orderFailure = orderFailure;
     }
   }
 
@@ -81,7 +67,7 @@ public final class WriteDeduplicator {
       this.write = write;
       this.row = row;
       latestByKey = source.latestByKey;
-      isIdempotent = !write.isReadModifyWrite() || mutation.getIdempotencyKey() != null;
+      isIdempotent = mutation.getIdempotencyKey() != null;
     }
 
     /** Must be called on the loop, before another thread can see the outcome. Idempotent. */
@@ -96,12 +82,9 @@ public final class WriteDeduplicator {
         for (Duplicate duplicate; (duplicate = duplicates.peek()) != null; duplicates.remove()) {
           if (duplicate.batch != null && failure != null) {
             failureLog.reports.addToBatch(failure, duplicate.batch);
-          } else if (duplicate.batch != null && duplicate.orderFailure != null) {
-            failureLog.add(duplicate.orderFailure, duplicate.batch);
           }
           duplicate.batch = null;
-          dispatcher.dispatch(
-              duplicate, duplicateResult, failure != null ? failure : duplicate.orderFailure);
+          dispatcher.dispatch(duplicate, duplicateResult, failure);
         }
       }
     }
@@ -151,15 +134,12 @@ public final class WriteDeduplicator {
           failureLog.reports.addToBatch(earlier.failure, batch);
           return CompletableFuture.failedFuture(earlier.failure);
         }
-        refusal = checkOrder(earlier, mutation);
-        if (earlier.duplicateResult == null) {
-          Duplicate duplicate = new Duplicate(batch, refusal);
-          earlier.duplicates.add(duplicate);
-          return duplicate;
-        }
-        if (refusal == null) {
+        if (earlier.duplicateResult != null) {
           return CompletableFuture.completedFuture(earlier.duplicateResult);
         }
+        Duplicate duplicate = new Duplicate(batch);
+        earlier.duplicates.add(duplicate);
+        return duplicate;
       }
     }
     return refuseWrite(refusal);
@@ -182,15 +162,19 @@ public final class WriteDeduplicator {
 
   /** Returns the repetition that {@code write} duplicates, or null if it must be buffered. */
   private @Nullable Repetition findOrStartRepetition(PendingWrite write, Mutation mutation) {
-    if (!(mutation.getRepetitions() instanceof Repetitions source)) {
+    if (!(mutation.getRepetitions() instanceof Repetitions source)
+        || !RowHistory.isAccumulation(mutation)) {
       return null;
     }
     RepetitionKey key = new RepetitionKey(lock, ByteBuffer.wrap(write.getEncoding()));
     Repetition latest = source.latestByKey.get(key);
-    if (latest != null && !latest.isReplaceableBy(source)) {
+    if (latest != null
+        && !latest.isReplaceableBy(source)
+        && !latest.row.isOverwrittenAfter(latest.write.getSequence(), mutation)) {
       return latest;
     }
     RowHistory row = rows.computeIfAbsent(createRowId(mutation), id -> new RowHistory());
+    row.trackColumns(mutation);
     write.repetition = new Repetition(lock, source, write, mutation, row);
     source.latestByKey.put(key, write.repetition);
     return null;
@@ -200,7 +184,7 @@ public final class WriteDeduplicator {
   private @Nullable WriteException bufferWrite(
       PendingWrite write, Mutation mutation, boolean mayExceedCapacity) {
     RowHistory row = rows.isEmpty() ? null : rows.get(createRowId(mutation));
-    boolean isCommutative = isCommutative(mutation);
+    List<RowHistory.Overwrite> overwrites = row == null ? List.of() : row.findOverwrites(mutation);
     Repetition repetition = write.repetition;
     WriteBuffer.Admission admission = buffer.add(write, mayExceedCapacity);
     if (admission == WriteBuffer.Admission.FULL) {
@@ -215,27 +199,9 @@ public final class WriteDeduplicator {
       repetition.isBuffered = true;
     }
     if (row != null) {
-      row.lastSequence = write.getSequence();
-      if (!isCommutative) {
-        row.lastNonCommutativeSequence = write.getSequence();
-      }
+      row.recordWrite(overwrites, write.getSequence());
     }
     return null;
-  }
-
-  /** Returns null if {@code earlier} has the effect that {@code mutation} would have now. */
-  private static @Nullable WriteException checkOrder(Repetition earlier, Mutation mutation) {
-    return earlier.row.hasConflictAfter(earlier.write.getSequence(), mutation)
-        ? createRefusal(
-            mutation,
-            ErrorCode.ALREADY_SAVED,
-            "an earlier write of this failure's mutation was saved, and precedes this client's"
-                + " later writes to the row; do not repeat it")
-        : null;
-  }
-
-  private static boolean isCommutative(Mutation mutation) {
-    return mutation instanceof Increment && mutation.getCondition() == null;
   }
 
   private static RowId createRowId(Mutation mutation) {

@@ -116,8 +116,8 @@ final class ClusterNetworkTest {
     int typeOffset = write.writerIndex() + Integer.BYTES;
     MutationView.writePrefix(write, MutationType.DELETE, 1, 1, new byte[1], new byte[0], 0);
     assertUnsupported(
-        channel.call(Methods.WRITE, write.setByte(typeOffset, 99), TIMEOUT_NANOS),
-        "mutation type 99");
+        channel.call(Methods.WRITE, write.setByte(typeOffset, 63), TIMEOUT_NANOS),
+        "mutation type 63");
 
     assertThat(channel.isOpen()).isTrue();
     assertThat(servedCount).isZero();
