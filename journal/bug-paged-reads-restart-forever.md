@@ -6,8 +6,10 @@
 
 **Cause.** While other reads waited for memory, a read ended 2 s after its page was built, even if the page was still being sent.
 
-**Fix.** The idle time restarts while the response is leaving the server.
+**Fix.** The idle time restarts while the response is leaving the server. With only that, 33 gets still failed, presumably because the kernel's send buffer held whole pages. A read that replaces an ended one therefore gets the full idle timeout.
 
-**Cost.** A slow reader holds its memory for longer. Bytes in the kernel's send buffer still count as received.
+**Open.** Each read can still restart once, and 1 of the 40 gets timed out.
 
-**Test.** `LargeRowTest.renewedReadKeepsItsMemoryWhileOthersWait`, of the store only.
+**Cost.** A client that vanishes during a restarted read holds its memory for 30 s.
+
+**Test.** `LargeRowTest.renewedReadKeepsItsMemoryWhileOthersWait` and `restartedReadKeepsItsMemoryWhileOthersWait`. `slowClientNeedsNoRestartWhileOthersWait` is expected to fail.

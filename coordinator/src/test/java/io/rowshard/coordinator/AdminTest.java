@@ -146,8 +146,9 @@ class AdminTest {
   }
 
   @Test
-  void serverThatLacksAnAlterReceivesNoExpiryTime() {
+  void serverThatLacksAnAlterReceivesNoLaterExpiryTime() {
     cluster.runForSeconds(1);
+    long earlierMillis = cluster.readCluster().getExpiryTimeMillis();
     cluster.getServerProcess(0).pause();
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request.getAlterTableBuilder().setTableId(1).setTimeToLiveMillis(60_000);
@@ -155,8 +156,8 @@ class AdminTest {
     cluster.runForSeconds(0.5);
 
     assertThat(alter).isNotDone();
-    assertThat(fetchExpiryTimeMillis(0)).isZero();
-    assertThat(fetchExpiryTimeMillis(1)).isPositive();
+    assertThat(fetchExpiryTimeMillis(0)).isEqualTo(earlierMillis);
+    assertThat(fetchExpiryTimeMillis(1)).isGreaterThan(earlierMillis);
   }
 
   private long fetchExpiryTimeMillis(int serverIndex) {

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows that are stored as fragments and read in pages, at production sizes. */
 class LargeRowTest {
@@ -251,6 +252,33 @@ class LargeRowTest {
       fixture.store.renewRead(readId);
     }
 
+    assertThat(readPage(CALLER, ROW, readId, 1).index()).isEqualTo(1);
+  }
+
+  @Test
+  void restartedReadKeepsItsMemoryWhileOthersWait() {
+    writeInterleavedRuns(1);
+    long endedReadId = readFirstPage().readId();
+    fixture.store.cancelRead(endedReadId, CALLER);
+
+    assertReadOutlastsWaitingReads(readPage(CALLER, ROW, endedReadId, 1).readId());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A page in the kernel's send buffer counts as received",
+      withExceptions = AssertionError.class)
+  void slowClientNeedsNoRestartWhileOthersWait() {
+    writeInterleavedRuns(1);
+
+    assertReadOutlastsWaitingReads(readFirstPage().readId());
+  }
+
+  private void assertReadOutlastsWaitingReads(long readId) {
+    for (int second = 0; second < 5; second++) {
+      var unused = fixture.getAsync(ROW);
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+    }
     assertThat(readPage(CALLER, ROW, readId, 1).index()).isEqualTo(1);
   }
 
