@@ -91,7 +91,7 @@ class BlockingCallbackTest {
 
   @Test
   void moreCallbacksThanThreadsMayWaitForCombinedFutures() throws Exception {
-    awaitIndirectlyInCallbacks(client -> client.write(createIncrement("b")), 60);
+    awaitIndirectlyInCallbacks(client -> client.write(createIncrement("b")));
   }
 
   @Test
@@ -99,7 +99,7 @@ class BlockingCallbackTest {
       value = "A flush follows the earlier outcomes, which no thread is left to deliver",
       withExceptions = TimeoutException.class)
   void moreCallbacksThanThreadsMayWaitForCombinedFlushes() throws Exception {
-    awaitIndirectlyInCallbacks(RowshardClient::flushAsync, 10);
+    awaitIndirectlyInCallbacks(RowshardClient::flushAsync);
   }
 
   @Test
@@ -201,15 +201,15 @@ class BlockingCallbackTest {
     assertThatThrownBy(() -> flush.get(60, SECONDS)).hasCauseInstanceOf(FlushException.class);
   }
 
-  private void awaitIndirectlyInCallbacks(
-      Function<RowshardClient, CompletableFuture<?>> call, int timeoutSeconds) throws Exception {
+  private void awaitIndirectlyInCallbacks(Function<RowshardClient, CompletableFuture<?>> call)
+      throws Exception {
     try (RowshardClient client = RowshardClient.connect(config.build())) {
       try {
         writeWithCallbacks(
                 client,
                 CALLBACK_COUNT,
                 () -> CompletableFuture.anyOf(call.apply(client), release).join())
-            .get(timeoutSeconds, SECONDS);
+            .get(10, SECONDS);
       } finally {
         release.complete(null);
       }

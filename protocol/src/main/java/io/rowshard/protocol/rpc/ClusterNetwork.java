@@ -22,8 +22,8 @@ import java.util.function.ToLongFunction;
  * name the wrong data. To a caller, such a peer is a port that refuses connections.
  */
 public final class ClusterNetwork implements Network {
-  public static final int PROTOCOL_VERSION = 4;
-  private static final int MIN_PROTOCOL_VERSION = 4;
+  public static final int PROTOCOL_VERSION = 5;
+  private static final int MIN_PROTOCOL_VERSION = 5;
 
   /** What the process that last answered a connection to an address has said of itself. */
   private record Peer(String releaseVersion, long certificateExpiryMillis) {}

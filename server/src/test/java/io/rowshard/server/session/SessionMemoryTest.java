@@ -86,6 +86,18 @@ final class SessionMemoryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A reload leaves a quarter of the pool free",
+      withExceptions = AssertionError.class)
+  void marksThatFitAreReloadedWithoutASpill() throws IOException {
+    while (pool.getUsedBytes() < 0.8 * LIMIT_BYTES) {
+      addRange(new byte[0]).advanceSession(createSessionId(), 1, DEADLINE_MILLIS, NOW);
+    }
+
+    assertThat(memory.admitsReload(1000, /* isOnlyReload= */ true)).isTrue();
+  }
+
+  @Test
   void vanishedClientsAreEvictedBeforeAnOlderSmallOutcome() throws IOException {
     RangeSessions range = addRange(new byte[0]);
     assertThat(tryAddOutcome(range, CLIENT, 8)).isTrue();

@@ -280,6 +280,7 @@ final class TableChangeScenarioTest {
     CompletableFuture<Void> alter = admin.alterTable(TABLE, LONG_OPTIONS);
     simulation.runFor(Duration.ofSeconds(5));
 
+    assertThat(alter).as("the owner has not confirmed the new options").isNotDone();
     assertThat(simulation.await(scenario.client.get(TABLE, KEY))).isPresent();
     simulation.await(alter);
     assertThat(incrementWithKey()).isEqualTo(7);

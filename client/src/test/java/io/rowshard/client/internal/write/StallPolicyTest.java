@@ -61,9 +61,9 @@ class StallPolicyTest {
     assertThat(countRows(range)).isEqualTo(inFlightCount).isBetween(20L, 29L);
   }
 
-  /** Each server gets a request of 20 rows, and has 10 unsent rows. */
+  /** Each server gets a request of 20 rows, and has 10 unsent rows. Beyond 200, none is free. */
   @ParameterizedTest
-  @CsvSource({"2, 100", "3, 110", "5, 150", "8, 180", "10, 200"})
+  @CsvSource({"2, 100", "3, 110", "5, 150", "8, 180", "10, 200", "12, 240"})
   void sentRowsBeyondHalfOfTheBufferExtendItUpToTwiceItsSize(
       int serverCount, int expectedRowCount) {
     for (int i = 0; i < serverCount; i++) {
