@@ -10,8 +10,12 @@ import io.rowshard.runtime.EventLoop;
 /** Assigns deadlines in the cluster time that servers report. The local wall clock is not used. */
 public final class ClusterClock {
 
-  /** Added to each deadline, so that the error of the estimate does not make a server refuse it. */
-  private static final long DEADLINE_MARGIN_MILLIS = 2_000;
+  /**
+   * Added to each deadline, so that the error of the estimate does not make a server refuse it. A
+   * write may apply for 2 s after its timeout. The other second is for a server whose estimate is
+   * behind this one.
+   */
+  private static final long DEADLINE_MARGIN_MILLIS = 1_000;
 
   private final TimeEstimate time;
   private long unansweredDeadlineMillis;
