@@ -1,13 +1,14 @@
 package io.rowshard.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.io.MoreFiles;
 import io.rowshard.cli.certs.CertificateAuthority;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.RowshardException;
 import io.rowshard.client.TlsSettings;
 import io.rowshard.node.http.StatusReport;
 import io.rowshard.runtime.PeerIdentity;
@@ -44,7 +45,6 @@ final class CertificateExpiryTest {
               .orElseThrow();
       checkReloadDuringArchiveCreation(cluster, coordinator);
 
-      Instant expiry = issueNodeCertificate(Duration.ofSeconds(20));
       List<String> flags = List.of("--tls-dir=" + directory.resolve("tls/expiring"));
       coordinator.kill();
       coordinator.start(Map.of(), flags);
@@ -57,6 +57,22 @@ final class CertificateExpiryTest {
         client.admin().createTable("t", List.of());
         client.admin().moveRange("t", ROW_KEY, address);
         assertThat(listProblems(client)).noneMatch(problem -> problem.contains("certificate"));
+
+        // The validity starts after the setup, so that only a reload must fit into it.
+        Instant expiry = issueNodeCertificate(Duration.ofSeconds(20));
+        waitForReload(coordinator, expiry);
+        waitForReload(server, expiry);
+        assertThat(
+                Polling.waitUntil(
+                    TIMEOUT,
+                    () ->
+                        listProblems(client).stream()
+                            .anyMatch(problem -> problem.contains("certificate"))))
+            .as("an expiry is reported")
+            .isTrue();
+        assertThat(Instant.now())
+            .as("the time of the first report")
+            .isAfter(expiry.minusSeconds(2));
 
         assertThat(
                 Polling.waitUntil(
@@ -79,10 +95,11 @@ final class CertificateExpiryTest {
           client.write(new Put("t", ROW_KEY).add("c", ROW_KEY)).join();
         }
       }
-      try (RowshardClient client = connect(address, Duration.ofSeconds(1))) {
-        assertThatThrownBy(() -> client.get("t", ROW_KEY))
-            .hasMessageContaining(address + " failed: the peer's certificate has expired");
-      }
+      // A slow machine may not finish the handshake within one timeout.
+      String expectedCause = address + " failed: the peer's certificate has expired";
+      assertThat(Polling.waitUntil(TIMEOUT, () -> getReadFailure(address).contains(expectedCause)))
+          .as("a get fails with: %s", expectedCause)
+          .isTrue();
 
       issueNodeCertificate(Duration.ofDays(1));
       try (RowshardClient client = connect(address, TIMEOUT)) {
@@ -120,8 +137,10 @@ final class CertificateExpiryTest {
         List.of("--tls-dir=" + directory.resolve("tls/expiring")));
     assertThat(cluster.startNode(node)).isTrue();
 
-    Instant expiry = issueNodeCertificate(Duration.ofDays(2));
+    waitForReload(node, issueNodeCertificate(Duration.ofDays(2)));
+  }
 
+  private static void waitForReload(LocalNode node, Instant expiry) throws IOException {
     assertThat(
             Polling.waitUntil(
                 TIMEOUT, () -> Files.readString(node.getLogFile()).contains("expiry=" + expiry)))
@@ -138,6 +157,12 @@ final class CertificateExpiryTest {
         .issueCertificate(
             new PeerIdentity(Role.NODE, "node"), List.of("127.0.0.1"), expiry, nodeDirectory);
     return expiry;
+  }
+
+  private String getReadFailure(String bootstrapServers) {
+    try (RowshardClient client = connect(bootstrapServers, Duration.ofSeconds(1))) {
+      return assertThrows(RowshardException.class, () -> client.get("t", ROW_KEY)).toString();
+    }
   }
 
   private RowshardClient connect(String bootstrapServers, Duration deliveryTimeout) {

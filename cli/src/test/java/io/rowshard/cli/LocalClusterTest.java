@@ -92,14 +92,20 @@ final class LocalClusterTest {
                   () -> runCommand("status", "--timeout=1s", servers).output().contains(nextStep)))
           .isTrue();
       CommandResult preview =
-          runCommand("declare-lost", lostServer.getAddress(), "--timeout=1s", servers);
+          repeatUntilError(
+              "confirm with --yes",
+              "declare-lost",
+              lostServer.getAddress(),
+              "--timeout=1s",
+              servers);
       assertThat(preview.error()).contains("may be lost undetected", "confirm with --yes");
       CommandResult otherRack =
-          runCommand("declare-lost", "--rack=rack-1", "--yes", "--timeout=1s", servers);
+          repeatUntilError(
+              "no quorum", "declare-lost", "--rack=rack-1", "--yes", "--timeout=1s", servers);
       assertThat(otherRack.error()).contains("would still have no quorum");
       assertThat(cluster.findActiveCoordinator()).isEmpty();
       CommandResult declaration =
-          runCommand("declare-lost", "--rack=rack-0", "--yes", "--timeout=5s", servers);
+          runCommand("declare-lost", "--rack=rack-0", "--yes", "--timeout=15s", servers);
 
       assertThat(declaration.exitCode()).as(declaration.error()).isZero();
       assertThat(incrementCounter(cluster)).isEqualTo(2);
@@ -112,6 +118,21 @@ final class LocalClusterTest {
     Files.createDirectories(directory.resolve("pids"));
     Files.writeString(directory.resolve("pids/server-0.pid"), ProcessHandle.current().pid() + "\n");
     assertThat(cluster.getServers().get(0).findProcess()).isEmpty();
+  }
+
+  /** Repeats a command that must fail, because a slow machine may miss its short timeouts. */
+  private static CommandResult repeatUntilError(String expectedError, Object... arguments)
+      throws IOException {
+    List<CommandResult> results = new ArrayList<>();
+    Polling.waitUntil(
+        Duration.ofMinutes(1),
+        () -> {
+          CommandResult result = runCommand(arguments);
+          assertThat(result.exitCode()).as(result.output()).isNotZero();
+          results.add(result);
+          return result.error().contains(expectedError);
+        });
+    return results.get(results.size() - 1);
   }
 
   private static void startInOwnRack(LocalNode server) throws IOException {

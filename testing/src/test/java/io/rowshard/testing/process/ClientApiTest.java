@@ -16,6 +16,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.Append;
 import io.rowshard.client.ClientConfig;
+import io.rowshard.client.ClientMetrics;
 import io.rowshard.client.ClientResources;
 import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
@@ -50,6 +51,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -375,6 +377,18 @@ class ClientApiTest {
 
   @Test
   void closeFlushesLingeringRowsInOneRequestPerServer() {
+    ClientMetrics metrics =
+        Waits.waitForValue(
+            "a client closes without a retry",
+            () ->
+                Optional.of(writeLingeringRowsAndClose())
+                    .filter(each -> each.getRetriedRowCount() == 0));
+
+    assertThat(metrics.getWriteRequestCount()).isBetween(1L, 3L);
+    assertThat(metrics.getLocationRequestCount()).isPositive();
+  }
+
+  private ClientMetrics writeLingeringRowsAndClose() {
     RowshardClient lingering = connectLingering();
     lingering.get(table, KEY);
     List<CompletableFuture<WriteResult>> writes =
@@ -386,11 +400,8 @@ class ClientApiTest {
     lingering.close();
 
     assertThat(writes).allSatisfy(write -> assertThat(write).isCompleted());
-    if (lingering.getMetrics().getRetriedRowCount() == 0) {
-      assertThat(lingering.getMetrics().getWriteRequestCount()).isBetween(1L, 3L);
-    }
-    assertThat(lingering.getMetrics().getLocationRequestCount()).isPositive();
     assertThat(readRows(client.scan(table, UNBOUNDED, UNBOUNDED))).hasSize(26);
+    return lingering.getMetrics();
   }
 
   @Test

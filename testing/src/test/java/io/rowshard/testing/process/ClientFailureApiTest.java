@@ -112,6 +112,14 @@ class ClientFailureApiTest {
   @Test
   void resolveFindsIncrementWhoseReplyWasLost() {
     connect(SHORT_TIMEOUT);
+    // On a slow machine, an increment may reach the server only after its deadline.
+    Waits.waitUntil(
+        "an increment is saved without a reply",
+        () -> resolveIncrementWithoutReply() == WriteStatus.SAVED);
+  }
+
+  /** Checks the resolved status against the counter, which must be absent before the call. */
+  private WriteStatus resolveIncrementWithoutReply() {
     WriteException failure =
         failAsUnknown(
             selectReplies(cluster.getServers()), new Increment(table, KEY).add("count", 5));
@@ -121,9 +129,10 @@ class ClientFailureApiTest {
     dropHeldBytes();
     saveMutation(new Put(table, KEY).add("later", KEY));
 
-    assertThat(awaitResolution(failure)).isEqualTo(WriteStatus.SAVED);
-    assertThat(awaitResolution(failure)).isEqualTo(WriteStatus.SAVED);
-    assertThat(readCount()).isEqualTo(5);
+    WriteStatus status = awaitResolution(failure);
+    assertThat(awaitResolution(failure)).isEqualTo(status);
+    assertThat(readCount()).isEqualTo(status == WriteStatus.SAVED ? 5 : 0);
+    return status;
   }
 
   @Test

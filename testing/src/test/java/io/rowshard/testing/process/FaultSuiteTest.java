@@ -17,9 +17,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 @EnabledOnOs(OS.LINUX)
 @Isolated
 class FaultSuiteTest {
-  private static final FaultRun.Options OPTIONS =
-      new FaultRun.Options(
-          TestPorts.BASE_PORT, /* seed= */ 1, /* requestsPerSecond= */ 500, Map.of());
 
   @ParameterizedTest
   @EnumSource(
@@ -33,7 +30,21 @@ class FaultSuiteTest {
       })
   void keepsPromises(
       FaultScenario scenario, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-    CheckReport report = FaultRun.runScenario(scenario, directory, OPTIONS);
+    verifyScenario(scenario, directory, /* seed= */ 1);
+  }
+
+  /** An even seed selects sizes with which flushes, compactions and splits overlap the faults. */
+  @ParameterizedTest
+  @EnumSource(names = {"DROP_REPLIES_THEN_KILL", "KILL_CLUSTER"})
+  void keepsPromisesWithSmallSizes(
+      FaultScenario scenario, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+    verifyScenario(scenario, directory, /* seed= */ 2);
+  }
+
+  private static void verifyScenario(FaultScenario scenario, Path directory, long seed) {
+    FaultRun.Options options =
+        new FaultRun.Options(TestPorts.BASE_PORT, seed, /* requestsPerSecond= */ 500, Map.of());
+    CheckReport report = FaultRun.runScenario(scenario, directory, options);
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.statistics().savedWriteCount()).isGreaterThan(1_000);
