@@ -13,7 +13,8 @@ public final class SimulatedMachine {
   /** About the cost of a call or loop iteration on a current CPU, with its library calls. */
   public static final int DEFAULT_NANOS_PER_WORK_UNIT = 5;
 
-  private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
+  /** The reading of a correct wall clock at the start of a simulation. */
+  public static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
 
   final Simulation simulation;
   final int index;

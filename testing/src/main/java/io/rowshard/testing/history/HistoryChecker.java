@@ -1,5 +1,6 @@
 package io.rowshard.testing.history;
 
+import com.google.common.collect.RangeSet;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.testing.history.ReadOperation.ReturnedRow;
 import io.rowshard.testing.history.Violation.Kind;
@@ -23,15 +24,15 @@ final class HistoryChecker {
   private final List<WriteOperation> writes;
   private final List<ReadOperation> reads;
   private final List<Violation> violations;
-  private final boolean checksDeadlines;
+  private final RangeSet<Long> wrongClockPeriods;
   private final NavigableMap<RowId, RowHistory> rows = new TreeMap<>();
 
   HistoryChecker(
       List<WriteOperation> writes,
       List<ReadOperation> reads,
       List<Violation> violations,
-      boolean checksDeadlines) {
-    this.checksDeadlines = checksDeadlines;
+      RangeSet<Long> wrongClockPeriods) {
+    this.wrongClockPeriods = wrongClockPeriods;
     this.writes = writes;
     this.reads = reads;
     this.violations = new ArrayList<>(violations);
@@ -117,9 +118,7 @@ final class HistoryChecker {
       } else {
         new AccumulatorChecker(row).check();
       }
-      if (checksDeadlines) {
-        row.checkDeadlines();
-      }
+      row.checkDeadlines(wrongClockPeriods);
     } catch (ViolationException e) {
       Violation violation = e.getViolation();
       String operations = violations.size() < MAX_DESCRIBED_ROWS ? row.describeOperations() : "";

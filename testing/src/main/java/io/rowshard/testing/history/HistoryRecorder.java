@@ -1,12 +1,16 @@
 package io.rowshard.testing.history;
 
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.testing.history.ReadOperation.ReturnedRow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +20,19 @@ import org.jspecify.annotations.Nullable;
  * contains the real one and a delay in recording cannot cause a false linearizability violation.
  */
 public final class HistoryRecorder {
+  /** A get, a scan page or a resolve that is late unless its client was paused. */
+  private record SlowCall(Operation operation, long startNanos, long endNanos) {}
+
   private final LongSupplier clock;
   private final long originNanos;
   private final List<WriteOperation> writes = new ArrayList<>();
   private final List<ReadOperation> reads = new ArrayList<>();
   private final List<Violation> violations = new ArrayList<>();
+  private final List<Session> sessions = new ArrayList<>();
+  private final List<SlowCall> slowCalls = new ArrayList<>();
+  private final RangeSet<Long> wrongClockPeriods = TreeRangeSet.create();
   private long nextTick;
-  private int sessionCount;
   private long savedWriteCount;
-  private boolean checksDeadlines = true;
 
   /** Creates an empty record. {@code clock} returns monotonic nanoseconds common to all clients. */
   public HistoryRecorder(LongSupplier clock) {
@@ -34,12 +42,42 @@ public final class HistoryRecorder {
 
   /** Checks everything recorded so far. A write that is still pending counts as a violation. */
   public synchronized CheckReport checkHistory() {
-    return new HistoryChecker(writes, reads, violations, checksDeadlines).check();
+    List<Violation> allViolations = new ArrayList<>(violations);
+    for (SlowCall call : slowCalls) {
+      Session session = call.operation.session;
+      long runningNanos = session.computeRunningNanos(call.startNanos, call.endNanos);
+      if (runningNanos > session.outcomeTimeoutNanos) {
+        allViolations.add(
+            new Violation(
+                Violation.Kind.LATE_OUTCOME,
+                "a call for %s took %s, over outcome_timeout=%s"
+                    .formatted(
+                        call.operation,
+                        Duration.ofNanos(runningNanos),
+                        Duration.ofNanos(session.outcomeTimeoutNanos))));
+      }
+    }
+    return new HistoryChecker(writes, reads, allViolations, wrongClockPeriods).check();
   }
 
-  /** Permits writes to take effect after their deadlines, which hold only if most clocks do. */
-  public synchronized void permitLateWrites() {
-    checksDeadlines = false;
+  /**
+   * Records that the cluster time, on which deadlines and timestamps depend, may be wrong from now
+   * until {@link #recordCorrectClocks}.
+   */
+  public synchronized void recordWrongClocks() {
+    wrongClockPeriods.add(Range.atLeast(getElapsedNanos()));
+  }
+
+  /** Records that the cluster time is correct again. */
+  public synchronized void recordCorrectClocks() {
+    wrongClockPeriods.remove(Range.greaterThan(getElapsedNanos()));
+  }
+
+  /** Records that all clients were paused for the {@code duration} that ends now. */
+  public synchronized void recordPastPause(Duration duration) {
+    long endNanos = getElapsedNanos();
+    sessions.forEach(
+        session -> session.pauses.add(Range.closed(endNanos - duration.toNanos(), endNanos)));
   }
 
   /** Returns how many writes have succeeded so far. */
@@ -47,8 +85,36 @@ public final class HistoryRecorder {
     return savedWriteCount;
   }
 
-  synchronized Session openSession(Duration outcomeTimeout) {
-    return new Session(sessionCount++, outcomeTimeout.toNanos());
+  /** {@code clockNanos} is a reading of this recorder's clock. */
+  synchronized boolean wereClocksCorrectSince(long clockNanos) {
+    return !wrongClockPeriods.intersects(Range.atLeast(clockNanos - originNanos));
+  }
+
+  synchronized Session openSession(Duration deliveryTimeout, Duration schedulingMargin) {
+    Session session =
+        new Session(
+            sessions.size(),
+            deliveryTimeout.toNanos(),
+            deliveryTimeout.plus(schedulingMargin).toNanos());
+    sessions.add(session);
+    return session;
+  }
+
+  synchronized void recordReturn(WriteOperation operation) {
+    operation.returnNanos = getElapsedNanos();
+  }
+
+  /** Starts a get, a scan page or a resolve, which must end within its outcome timeout. */
+  <T> CompletableFuture<T> timeCall(Operation operation, Supplier<CompletableFuture<T>> call) {
+    long startNanos = getElapsedNanos();
+    return call.get().whenComplete((result, failure) -> endCall(operation, startNanos));
+  }
+
+  private synchronized void endCall(Operation operation, long startNanos) {
+    long endNanos = getElapsedNanos();
+    if (endNanos - startNanos > operation.session.outcomeTimeoutNanos) {
+      slowCalls.add(new SlowCall(operation, startNanos, endNanos));
+    }
   }
 
   synchronized void recordCrash(Session session) {

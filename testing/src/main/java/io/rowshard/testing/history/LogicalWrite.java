@@ -7,8 +7,8 @@ import java.util.List;
 
 /** All calls that issued one {@link RowWrite}: one, or several that share an idempotency key. */
 final class LogicalWrite {
-  /** The margin of 2 s that a client adds to a deadline, and the 2 s by which clocks may differ. */
-  private static final long DEADLINE_SLACK_NANOS = Duration.ofSeconds(4).toNanos();
+  /** How long after its delivery timeout a write may take effect, by invariant I8. */
+  private static final long DEADLINE_SLACK_NANOS = Duration.ofSeconds(2).toNanos();
 
   final RowWrite write;
 
@@ -45,7 +45,7 @@ final class LogicalWrite {
   long getDeadlineNanos() {
     return DEADLINE_SLACK_NANOS
         + candidates.stream()
-            .mapToLong(call -> call.startNanos + call.session.outcomeTimeoutNanos)
+            .mapToLong(call -> call.returnNanos + call.session.deliveryTimeoutNanos)
             .max()
             .orElse(0);
   }

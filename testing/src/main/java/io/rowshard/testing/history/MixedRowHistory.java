@@ -1,8 +1,11 @@
 package io.rowshard.testing.history;
 
+import static io.rowshard.testing.history.ExpectedFailures.unwrapError;
 import static io.rowshard.testing.history.LinearizabilityChecker.NEVER;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Range;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Mutation;
@@ -12,6 +15,7 @@ import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.testing.history.LinearizabilityChecker.Call;
 import io.rowshard.testing.history.LinearizabilityChecker.Transition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +23,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +32,15 @@ import org.jspecify.annotations.Nullable;
  * explains each row's results. Thread-safe, if each writer issues its writes from one thread.
  */
 public final class MixedRowHistory {
+  /** The skew of correct clocks, plus the two round trips of at most 1 s that convey the time. */
+  public static final Duration MAX_TIMESTAMP_ERROR = Duration.ofMillis(2_500);
+
   private static final int CALLS_PER_ROW = 50;
   private static final int MAX_UNDECIDED_WRITES = 5;
 
   private static final class RowCalls {
     final byte[] key;
+    final long creationNanos;
 
     /** By the order of their starts. Calls that had no effect and revealed nothing are absent. */
     final SortedMap<Integer, Call> calls = new TreeMap<>();
@@ -41,8 +48,9 @@ public final class MixedRowHistory {
     int startedCount;
     int undecidedWriteCount;
 
-    RowCalls(byte[] key) {
+    RowCalls(byte[] key, long creationNanos) {
       this.key = key;
+      this.creationNanos = creationNanos;
     }
   }
 
@@ -52,22 +60,28 @@ public final class MixedRowHistory {
   private final Choices choices;
   private final MixedMutations mutations;
   private final LongSupplier clock;
+  private final LongSupplier wallClock;
   private final int activeRowCount;
   private final HistoryRecorder recorder;
   private final List<RowCalls> activeRows = new ArrayList<>();
   private final Map<Long, RowCalls> unverifiedRows = new LinkedHashMap<>();
 
-  /** {@code clock} returns monotonic nanoseconds, and {@code recorder} receives the violations. */
+  /**
+   * {@code clock} returns monotonic nanoseconds, and {@code wallClock} the correct time in epoch
+   * milliseconds. {@code recorder} receives the violations.
+   */
   public MixedRowHistory(
       String table,
       Choices choices,
       LongSupplier clock,
+      LongSupplier wallClock,
       int activeRowCount,
       HistoryRecorder recorder) {
     this.table = table;
     this.choices = choices;
     this.mutations = new MixedMutations(table, choices);
     this.clock = clock;
+    this.wallClock = wallClock;
     this.activeRowCount = activeRowCount;
     this.recorder = recorder;
   }
@@ -95,13 +109,13 @@ public final class MixedRowHistory {
         .apply(mutation)
         .whenComplete(
             (result, wrapper) -> {
-              Throwable failure =
-                  wrapper instanceof CompletionException ? wrapper.getCause() : wrapper;
-              if (failure == null) {
+              if (wrapper == null) {
                 recordSavedWrite(call, writer, mutation, result);
-              } else if (failure instanceof WriteException refusal
+              } else if (unwrapError(wrapper) instanceof WriteException refusal
                   && refusal.getStatus() == WriteStatus.NOT_APPLIED) {
-                recordRefusedWrite(call, writer, mutation, refusal.getCode());
+                recordRefusedWrite(call, writer, mutation, refusal);
+              } else {
+                checkFailure(wrapper);
               }
             });
   }
@@ -146,8 +160,10 @@ public final class MixedRowHistory {
   private CompletableFuture<Row> recordRead(
       StartedCall call, Function<byte[], CompletableFuture<Row>> get) {
     return get.apply(call.row.key)
+        .whenComplete((row, failure) -> checkFailure(failure))
         .thenApply(
             row -> {
+              checkTimestamps(row, call.row.creationNanos);
               RowModel seen = RowModel.copyOf(row);
               recordCall(
                   call,
@@ -171,16 +187,54 @@ public final class MixedRowHistory {
   }
 
   private synchronized void recordRefusedWrite(
-      StartedCall call, Object writer, Mutation mutation, ErrorCode code) {
+      StartedCall call, Object writer, Mutation mutation, WriteException refusal) {
     call.row.undecidedWriteCount--;
     call.row.calls.remove(call.index);
-    if (code == ErrorCode.INVALID_ARGUMENT) {
+    if (refusal.getCode() == ErrorCode.INVALID_ARGUMENT) {
       recordCall(
           call,
           clock.getAsLong(),
           writer,
           state -> state.applyMutation(mutation) == null ? state : null,
           "rejected " + describeMutation(mutation));
+    } else {
+      checkFailure(refusal);
+    }
+  }
+
+  private void checkFailure(@Nullable Throwable failure) {
+    if (failure != null && !ExpectedFailures.isExpected(failure, /* mayBeClosed= */ true)) {
+      recorder.recordViolation(
+          new Violation(
+              Violation.Kind.INVALID_OUTCOME,
+              "a call on table %s failed with %s".formatted(table, failure)));
+    }
+  }
+
+  /** Checks that each timestamp of a server lies between the first call on the row and now. */
+  private void checkTimestamps(Row row, long creationNanos) {
+    if (!recorder.wereClocksCorrectSince(creationNanos)) {
+      return;
+    }
+    long nowMillis = wallClock.getAsLong();
+    long ageMillis = NANOSECONDS.toMillis(clock.getAsLong() - creationNanos);
+    long errorMillis = MAX_TIMESTAMP_ERROR.toMillis();
+    Range<Long> expectedMillis =
+        Range.closed(nowMillis - ageMillis - errorMillis, nowMillis + errorMillis);
+    for (byte[] column : row.getColumns()) {
+      long timestampMillis = row.getTimestamp(column);
+      if (timestampMillis >= RowModel.SERVER_MILLIS && !expectedMillis.contains(timestampMillis)) {
+        recorder.recordViolation(
+            new Violation(
+                Violation.Kind.WRONG_TIMESTAMP,
+                "row %016x of table %s has timestamp_millis=%d, expected %s"
+                    .formatted(
+                        Longs.fromByteArray(row.getKey()),
+                        table,
+                        timestampMillis,
+                        expectedMillis)));
+        return;
+      }
     }
   }
 
@@ -209,7 +263,7 @@ public final class MixedRowHistory {
             row.startedCount == CALLS_PER_ROW || row.undecidedWriteCount == MAX_UNDECIDED_WRITES);
     while (activeRows.size() < activeRowCount) {
       long key = choices.random().nextLong();
-      RowCalls row = new RowCalls(Longs.toByteArray(key));
+      RowCalls row = new RowCalls(Longs.toByteArray(key), clock.getAsLong());
       activeRows.add(row);
       unverifiedRows.put(key, row);
     }

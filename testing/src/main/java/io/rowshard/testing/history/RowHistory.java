@@ -1,5 +1,7 @@
 package io.rowshard.testing.history;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import io.rowshard.testing.history.Violation.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -97,8 +99,11 @@ final class RowHistory {
 
   /**
    * Checks that no write becomes visible after a read that began after its deadline has missed it.
+   *
+   * @param wrongClockPeriods excuse a write only if they overlap the time from its first call until
+   *     it is observed
    */
-  void checkDeadlines() throws ViolationException {
+  void checkDeadlines(RangeSet<Long> wrongClockPeriods) throws ViolationException {
     for (LogicalWrite write : getWrites()) {
       long deadlineNanos = write.getDeadlineNanos();
       Optional<Observation> miss =
@@ -110,7 +115,10 @@ final class RowHistory {
       long missTick = miss.map(each -> each.operation().endTick).orElse(Operation.NEVER);
       for (Observation observation : observations) {
         if (observation.operation().startTick > missTick
-            && observation.state().containsWrite(write.getIndex())) {
+            && observation.state().containsWrite(write.getIndex())
+            && !wrongClockPeriods.intersects(
+                Range.closed(
+                    write.candidates.get(0).startNanos, observation.operation().endNanos))) {
           throw new ViolationException(
               Kind.LATE_WRITE,
               "%s is absent after its deadline from %s, but visible to %s",

@@ -8,7 +8,9 @@ import com.google.common.collect.TreeRangeSet;
 final class Session {
   final int id;
 
-  /** The longest time that a write may take to reach an outcome, apart from pauses. */
+  final long deliveryTimeoutNanos;
+
+  /** The longest time that a call may take to reach an outcome, apart from pauses. */
   final long outcomeTimeoutNanos;
 
   /** The intervals in which the client was paused, in nanoseconds. */
@@ -17,8 +19,9 @@ final class Session {
   /** Whether the client crashed, so that its pending writes need no outcome. */
   boolean crashed;
 
-  Session(int id, long outcomeTimeoutNanos) {
+  Session(int id, long deliveryTimeoutNanos, long outcomeTimeoutNanos) {
     this.id = id;
+    this.deliveryTimeoutNanos = deliveryTimeoutNanos;
     this.outcomeTimeoutNanos = outcomeTimeoutNanos;
   }
 

@@ -14,6 +14,8 @@ public record Violation(Kind kind, String description) {
     NOT_LINEARIZABLE("P1"),
     /** A row holds bytes that no client wrote, or only part of a mutation. */
     CORRUPT_ROW("P1"),
+    /** A timestamp that a server assigned is far from the time of the write. */
+    WRONG_TIMESTAMP("I15"),
     /** A scan returned rows out of order, out of bounds or beyond its limit. */
     MALFORMED_SCAN("P1"),
     /** A snapshot has a write, but lacks one that was saved before that was issued. */
@@ -30,13 +32,15 @@ public record Violation(Kind kind, String description) {
     WRONG_RESULT("P3"),
     /** Two writes of one client to one row were applied in the opposite order. */
     CLIENT_ORDER("P4"),
-    /** A write's outcome arrived after its delivery timeout. */
+    /** A call's outcome arrived after its delivery timeout. */
     LATE_OUTCOME("P5"),
+    /** A write to a range of a healthy server failed or stalled. */
+    HEALTHY_RANGE_STALLED("P5"),
     /** A server, range or client did not recover after the faults had ended. */
     NO_RECOVERY("P5"),
     /** A file was placed in one rack although another one was available. */
     TOO_FEW_RACKS("I1"),
-    /** A write took effect long after its delivery timeout. */
+    /** A write took effect over 2 s after its delivery timeout. */
     LATE_WRITE("I8"),
     /** Committed metadata breaks a rule of epochs, logs or replica sets. */
     INVALID_METADATA("I11"),

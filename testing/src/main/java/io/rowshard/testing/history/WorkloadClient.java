@@ -1,9 +1,10 @@
 package io.rowshard.testing.history;
 
+import static io.rowshard.testing.history.ExpectedFailures.unwrapError;
+
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.Row;
-import io.rowshard.client.RowshardException;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
@@ -16,7 +17,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -43,20 +43,25 @@ public final class WorkloadClient {
   private final Session session;
   private final AtomicInteger pendingCount = new AtomicInteger();
   private final Queue<UnknownWrite> unknownWrites = new ConcurrentLinkedQueue<>();
-  private volatile boolean crashed;
+  private volatile boolean isClosed;
 
   /**
    * Starts a session in {@code recorder}.
    *
-   * @param outcomeTimeout the client's delivery timeout plus the allowed scheduling delay
+   * @param schedulingMargin how long after the client's {@code deliveryTimeout} an outcome may be
+   *     recorded
    */
   public WorkloadClient(
-      AsyncStore store, Workload workload, HistoryRecorder recorder, Duration outcomeTimeout) {
+      AsyncStore store,
+      Workload workload,
+      HistoryRecorder recorder,
+      Duration deliveryTimeout,
+      Duration schedulingMargin) {
     this.store = store;
     this.workload = workload;
     this.recorder = recorder;
     this.codec = new RowCodec(workload.getConfig());
-    this.session = recorder.openSession(outcomeTimeout);
+    this.session = recorder.openSession(deliveryTimeout, schedulingMargin);
   }
 
   /** Issues the workload's next request. The future completes once any outcome is recorded. */
@@ -90,8 +95,13 @@ public final class WorkloadClient {
    * UNKNOWN}. Other clients, such as its replacement, go on to replay its idempotency keys.
    */
   public void recordCrash() {
-    crashed = true;
+    recordClose();
     recorder.recordCrash(session);
+  }
+
+  /** Records that the client will be closed, so that calls may fail with {@code CLIENT_CLOSED}. */
+  public void recordClose() {
+    isClosed = true;
   }
 
   /**
@@ -147,11 +157,10 @@ public final class WorkloadClient {
 
   private CompletableFuture<Boolean> issueWrite(RowWrite write) {
     WriteOperation operation = recorder.startWrite(session, write);
+    CompletableFuture<WriteResult> call = store.write(codec.encodeWrite(write));
+    recorder.recordReturn(operation);
     return trackCall(
-        operation,
-        store
-            .write(codec.encodeWrite(write))
-            .handle((result, error) -> recordWriteOutcome(operation, result, error)));
+        operation, call.handle((result, error) -> recordWriteOutcome(operation, result, error)));
   }
 
   private boolean recordWriteOutcome(
@@ -167,6 +176,7 @@ public final class WorkloadClient {
           "expected a WriteException with NOT_APPLIED or UNKNOWN", error);
     }
     recorder.endWrite(operation, failure.getStatus(), null);
+    checkFailure(operation, failure);
     RowKind kind = operation.write.row().getKind();
     if (failure.getStatus() == WriteStatus.UNKNOWN
         && (kind == RowKind.COUNTER || kind == RowKind.LIST)) {
@@ -178,8 +188,8 @@ public final class WorkloadClient {
   private CompletableFuture<Boolean> resolveWrite(UnknownWrite write) {
     return trackCall(
             write.operation(),
-            store
-                .resolve(write.failure())
+            recorder
+                .timeCall(write.operation(), () -> store.resolve(write.failure()))
                 .thenApply(
                     status -> {
                       recorder.recordResolve(write.operation(), status);
@@ -204,8 +214,10 @@ public final class WorkloadClient {
     byte[] endKey = lastKey == -1L ? new byte[0] : Longs.toByteArray(lastKey + 1);
     CompletableFuture<List<Row>> rows =
         operation.isGet()
-            ? store.get(table, firstRow.toBytes()).thenApply(row -> row.stream().toList())
-            : scanPages(table, startKey, endKey, request.rowLimit(), new ArrayList<>());
+            ? recorder
+                .timeCall(operation, () -> store.get(table, firstRow.toBytes()))
+                .thenApply(row -> row.stream().toList())
+            : scanPages(operation, table, startKey, endKey, request.rowLimit(), new ArrayList<>());
     return trackCall(
         operation,
         rows.thenApply(
@@ -216,16 +228,21 @@ public final class WorkloadClient {
   }
 
   private CompletableFuture<List<Row>> scanPages(
-      String table, byte[] startKey, byte[] endKey, int rowLimit, List<Row> rows) {
-    return store
-        .scanPage(table, startKey, endKey, rowLimit - rows.size())
+      ReadOperation operation,
+      String table,
+      byte[] startKey,
+      byte[] endKey,
+      int rowLimit,
+      List<Row> rows) {
+    return recorder
+        .timeCall(operation, () -> store.scanPage(table, startKey, endKey, rowLimit - rows.size()))
         .thenCompose(
             page -> {
               rows.addAll(page.rows());
               byte[] nextStartKey = page.nextStartKey();
               return nextStartKey == null || rows.size() >= rowLimit
                   ? CompletableFuture.completedFuture(rows)
-                  : scanPages(table, nextStartKey, endKey, rowLimit, rows);
+                  : scanPages(operation, table, nextStartKey, endKey, rowLimit, rows);
             });
   }
 
@@ -252,17 +269,18 @@ public final class WorkloadClient {
     pendingCount.incrementAndGet();
     return call.handle(
         (succeeded, error) -> {
-          if (error != null && !crashed && !(unwrapError(error) instanceof RowshardException)) {
-            recorder.recordInvalidOutcome(
-                operation, "failed with " + Throwables.getStackTraceAsString(error));
+          if (error != null) {
+            checkFailure(operation, error);
           }
           pendingCount.decrementAndGet();
           return error == null && succeeded;
         });
   }
 
-  private static Throwable unwrapError(Throwable error) {
-    Throwable cause = error.getCause();
-    return error instanceof CompletionException && cause != null ? cause : error;
+  private void checkFailure(Operation operation, Throwable error) {
+    if (!ExpectedFailures.isExpected(error, isClosed)) {
+      recorder.recordInvalidOutcome(
+          operation, "failed with " + Throwables.getStackTraceAsString(error));
+    }
   }
 }

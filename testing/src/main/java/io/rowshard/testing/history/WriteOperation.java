@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteOperation extends Operation {
   final RowWrite write;
 
+  /** When the call returned its future. The client has started the delivery timeout by then. */
+  long returnNanos;
+
   /** The outcome of the call; {@code UNKNOWN} while it has none. */
   WriteStatus status = WriteStatus.UNKNOWN;
 
@@ -22,6 +25,7 @@ final class WriteOperation extends Operation {
   WriteOperation(Session session, long startTick, long startNanos, RowWrite write) {
     super(session, startTick, startNanos);
     this.write = write;
+    this.returnNanos = startNanos;
   }
 
   @Override

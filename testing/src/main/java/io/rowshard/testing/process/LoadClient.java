@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 final class LoadClient implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LoadClient.class);
 
-  /** Allows for a starved test process. The simulation checks deadlines without this margin. */
-  private static final Duration SCHEDULING_MARGIN = Duration.ofSeconds(20);
+  /** Allows for starved threads. {@link RecordedLoad} records the pauses of the whole process. */
+  private static final Duration SCHEDULING_MARGIN = Duration.ofSeconds(3);
 
   private static final int MAX_PENDING_REQUESTS = 5_000;
 
@@ -35,8 +35,14 @@ final class LoadClient implements AutoCloseable {
       ClientConfig config, Workload workload, HistoryRecorder recorder, MixedRowLoad mixedRows) {
     this.mixedRows = mixedRows;
     client = RowshardClient.connect(config);
-    Duration outcomeTimeout = config.getDeliveryTimeout().plus(SCHEDULING_MARGIN);
-    session = new WorkloadClient(new ClientStore(client), workload, recorder, outcomeTimeout);
+
+    session =
+        new WorkloadClient(
+            new ClientStore(client),
+            workload,
+            recorder,
+            config.getDeliveryTimeout(),
+            SCHEDULING_MARGIN);
   }
 
   /**
@@ -87,6 +93,7 @@ final class LoadClient implements AutoCloseable {
   /** Closes the client at once. Its pending writes must still receive correct outcomes. */
   @Override
   public void close() {
+    session.recordClose();
     try {
       client.close(Duration.ZERO);
     } catch (FlushException e) {

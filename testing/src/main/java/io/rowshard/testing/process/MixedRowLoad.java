@@ -39,7 +39,14 @@ final class MixedRowLoad {
     this.table = table;
     this.recorder = recorder;
     choices = new Choices(new Random(seed));
-    history = new MixedRowHistory(table, choices, System::nanoTime, ACTIVE_ROW_COUNT, recorder);
+    history =
+        new MixedRowHistory(
+            table,
+            choices,
+            System::nanoTime,
+            System::currentTimeMillis,
+            ACTIVE_ROW_COUNT,
+            recorder);
   }
 
   /** Issues a get or any mutation; with {@code isBlind}, only a put or a delete. */

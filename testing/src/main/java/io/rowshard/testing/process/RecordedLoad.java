@@ -26,6 +26,8 @@ import java.util.function.Supplier;
  */
 final class RecordedLoad implements AutoCloseable {
   private static final Duration RESTART_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration PAUSE_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration MIN_PAUSE = Duration.ofMillis(100);
 
   /** With {@code abortsRequests}, a restart fails the client's pending requests. */
   record Profile(
@@ -81,6 +83,7 @@ final class RecordedLoad implements AutoCloseable {
     this.profiles = profiles;
     workload = new Workload(workloadConfig, seed);
     mixedRows = new MixedRowLoad(mixedTable, seed, recorder);
+
     double clientRate = (double) requestsPerSecond / (clientCount + 1);
     for (int i = 0; i < clientCount; i++) {
       LoadClient client = connectClient(i);
@@ -96,6 +99,7 @@ final class RecordedLoad implements AutoCloseable {
         CompletableFuture.runAsync(
             () -> blindWriter.issueBlindWrites(blindRate, () -> running), executor));
     tasks.add(CompletableFuture.runAsync(() -> runRestartingClient(clientRate), executor));
+    executor.execute(this::recordPauses);
   }
 
   long getSavedWriteCount() {
@@ -130,6 +134,19 @@ final class RecordedLoad implements AutoCloseable {
     running = false;
     executor.shutdown();
     clients.forEach(LoadClient::close);
+  }
+
+  /** Records when this process does not run, as in a garbage collection or without a free core. */
+  private void recordPauses() {
+    long previousNanos = System.nanoTime();
+    while (!executor.isShutdown()) {
+      Waits.sleep(PAUSE_POLL_INTERVAL);
+      long nowNanos = System.nanoTime();
+      if (nowNanos - previousNanos > MIN_PAUSE.toNanos()) {
+        recorder.recordPastPause(Duration.ofNanos(nowNanos - previousNanos));
+      }
+      previousNanos = nowNanos;
+    }
   }
 
   private void runRestartingClient(double requestsPerSecond) {

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.testing.history.Choices;
+import io.rowshard.testing.history.HistoryRecorder;
 import java.time.Duration;
 
 /**
@@ -21,10 +22,12 @@ final class ClockFaults {
   private final Multiset<String> wrongMachines = HashMultiset.create();
   private int largeErrorCount;
   private boolean wereMostClocksCorrect = true;
+  private final HistoryRecorder recorder;
 
   /** All present servers of {@code cluster} must have registered. */
-  ClockFaults(SimulatedCluster cluster, FaultSchedule schedule) {
+  ClockFaults(SimulatedCluster cluster, FaultSchedule schedule, HistoryRecorder recorder) {
     this.cluster = cluster;
+    this.recorder = recorder;
     this.schedule = schedule;
     this.choices = new Choices(cluster.getSimulation().getRandom());
     // One server may be decommissioned, and then has no vote.
@@ -38,6 +41,9 @@ final class ClockFaults {
     return choices.isChosen(0.6) ? error : error.negated();
   }
 
+  /**
+   * Disregards {@link #runWithAllClocksBehind}, which expires nothing and has no lasting effect.
+   */
   boolean wereMostClocksCorrect() {
     return wereMostClocksCorrect;
   }
@@ -57,10 +63,13 @@ final class ClockFaults {
 
   /** Runs {@code action} while the cluster time is {@code setback} behind. Runs the simulation. */
   void runWithAllClocksBehind(Duration setback, Runnable action) {
-    wereMostClocksCorrect = false;
+    recorder.recordWrongClocks();
     jumpAllClocks(setback.negated());
     action.run();
     jumpAllClocks(setback);
+    if (wereMostClocksCorrect) {
+      recorder.recordCorrectClocks();
+    }
   }
 
   private void jumpAllClocks(Duration offset) {
@@ -88,6 +97,8 @@ final class ClockFaults {
         return false;
       }
       wereMostClocksCorrect = false;
+      // Ranges and clients can retain a wrong time after the clocks are corrected.
+      recorder.recordWrongClocks();
     }
     wrongMachines.add(machineName);
     largeErrorCount += isLarge ? 1 : 0;

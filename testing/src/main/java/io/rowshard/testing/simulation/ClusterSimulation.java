@@ -98,7 +98,9 @@ public final class ClusterSimulation {
     boolean needsFormerCluster =
         faultTypes.contains(FaultType.FOREIGN_DISK)
             || faultTypes.contains(FaultType.FOREIGN_CLIENT);
-    faults = new FaultInjector(cluster, clients, needsFormerCluster ? runFormerCluster() : null);
+    faults =
+        new FaultInjector(
+            cluster, clients, recorder, needsFormerCluster ? runFormerCluster() : null);
     administrator = new Administrator(cluster, "administrator");
     context =
         new WorkloadContext(
@@ -152,6 +154,9 @@ public final class ClusterSimulation {
       runBurst();
     }
     verifyHistory();
+    if (choices.isChosen(0.3)) {
+      verifyIsolation();
+    }
     cluster.verifyStepsAreBounded(cluster.getTimeSlice().plus(MAX_SLICE_OVERRUN));
     cluster.getCounts().add("simulation.events", simulation.getEventCount());
     cluster.getCounts().add("simulation.millis", simulation.getNowNanos() / 1_000_000);
@@ -281,7 +286,7 @@ public final class ClusterSimulation {
     // Delayed frames and crashes that were already scheduled take effect within this second.
     simulation.runFor(Duration.ofSeconds(1));
     recoverRanges();
-    cluster.waitUntilAbsent(this::findPendingCalls, CLIENT_TIMEOUT);
+    cluster.waitUntilAbsent(this::findPendingCalls, getRequestRecoveryTimeout());
     do {
       repeatUntilSuccessful(
           "a burst of requests",
@@ -294,11 +299,44 @@ public final class ClusterSimulation {
     } while (recorder.getSavedWriteCount() < MIN_SAVED_WRITE_COUNT);
   }
 
-  private void verifyLivenessDuringLastingFault() {
+  /** Waits for all replicas, and returns a server that the cluster can lose, or null. */
+  private @Nullable Node chooseRedundantServer() {
     cluster.waitUntilAbsent(operator::findReplicationProblem, FILE_MAINTENANCE_TIMEOUT);
     // Three servers must remain beside the faulty one and one that is being decommissioned.
     Node server = choices.chooseElement(cluster.getServers());
-    if (cluster.getServers().size() < 5 || !faults.getDiskFaults().canLoseServer(server)) {
+    return cluster.getServers().size() >= 5 && faults.getDiskFaults().canLoseServer(server)
+        ? server
+        : null;
+  }
+
+  /** Must be the last phase, because its fault is not repaired. */
+  private void verifyIsolation() {
+    IsolationChecker checker = new IsolationChecker(cluster);
+    Node server = chooseRedundantServer();
+    // Every log needs the only server of a second rack, so no range would be healthy.
+    if (server == null || cluster.getMetadata().isRequiredForSecondRack(server)) {
+      return;
+    }
+    if (choices.isChosen(0.2)) {
+      LOG.info("Checking isolation from the killed server={}", server);
+      server.kill();
+      checker.verifyHealthyRanges(server, FaultType.SERVER_KILL.name());
+    } else {
+      LastingFault fault = choices.chooseElement(List.of(LastingFault.values()));
+      LOG.info("Checking isolation from fault={} server={}", fault, server);
+      Runnable unusedRepair = fault.inject(cluster, server);
+      checker.verifyHealthyRanges(server, fault.name());
+    }
+  }
+
+  /** Returns how long requests may keep failing once the ranges are open. */
+  private Duration getRequestRecoveryTimeout() {
+    return faults.getClockFaults().wereMostClocksCorrect() ? RECOVERY_TIMEOUT : CLIENT_TIMEOUT;
+  }
+
+  private void verifyLivenessDuringLastingFault() {
+    Node server = chooseRedundantServer();
+    if (server == null) {
       return;
     }
     LastingFault fault = choices.chooseElement(List.of(LastingFault.values()));
@@ -384,9 +422,7 @@ public final class ClusterSimulation {
   }
 
   private void verifyHistory() {
-    if (!faults.getClockFaults().wereMostClocksCorrect()) {
-      recorder.permitLateWrites();
-    }
+
     CheckReport report = recorder.checkHistory();
     CheckReport.Statistics statistics = report.statistics();
     report.assertValid();
@@ -473,6 +509,6 @@ public final class ClusterSimulation {
                       remaining.get(0).getMachine(),
                       remaining.get(0).findLastFailure());
         },
-        CLIENT_TIMEOUT);
+        getRequestRecoveryTimeout());
   }
 }

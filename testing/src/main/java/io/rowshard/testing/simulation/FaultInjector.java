@@ -10,6 +10,7 @@ import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.history.Choices;
+import io.rowshard.testing.history.HistoryRecorder;
 import io.rowshard.testing.simulation.SimulatedClient.Role;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,12 +60,13 @@ final class FaultInjector {
   FaultInjector(
       SimulatedCluster cluster,
       List<SimulatedClient> clients,
+      HistoryRecorder recorder,
       @Nullable FormerCluster formerCluster) {
     this.cluster = cluster;
     this.formerCluster = formerCluster;
     this.schedule = new FaultSchedule(cluster);
     this.diskFaults = new DiskFaults(cluster, schedule);
-    this.clockFaults = new ClockFaults(cluster, schedule);
+    this.clockFaults = new ClockFaults(cluster, schedule, recorder);
     this.recoveryFaults = new RecoveryFaults(cluster, schedule);
     this.simulation = cluster.getSimulation();
     this.captureFaults = new CaptureFaults(simulation, schedule);

@@ -65,6 +65,10 @@ enum InjectedBug {
   CLOCK_VOTE_AMONG_RESPONDERS,
   CLOCK_VOTE_BY_NAME,
   LOCAL_CLOCK_TIMESTAMPS,
+  FUTURE_TIMESTAMPS,
+  UNREACHABLE_TABLE_NOT_FOUND,
+  READ_RETRY_EXTENDS_DEADLINE,
+  SLOW_SERVER_FILLS_BUFFER,
   WRONG_PARITY,
   SHARDS_IN_ONE_RACK,
   SHARD_NOT_PROTECTED,
@@ -232,6 +236,25 @@ enum InjectedBug {
               "server.cluster.TimestampClock",
               "chooseTimestampMillis",
               "return Math.max($1, loop.getWallClockMillis());");
+      case FUTURE_TIMESTAMPS ->
+          replaceBody(
+              "server.cluster.TimestampClock", "chooseTimestampMillis", "return $1 + 5000L;");
+      case UNREACHABLE_TABLE_NOT_FOUND ->
+          replaceUses(
+              "client.internal.Operation",
+              "expire",
+              "TIMEOUT",
+              "$_ = io.rowshard.client.ErrorCode.TABLE_NOT_FOUND;");
+      case READ_RETRY_EXTENDS_DEADLINE ->
+          prependCode(
+              "client.internal.Operation",
+              "startAttempt",
+              "if (attemptCount == 1) extendDeadline();");
+      case SLOW_SERVER_FILLS_BUFFER ->
+          prependCode(
+              "client.internal.write.WriteRouter",
+              "routeWrite",
+              "for (java.util.Iterator all = sender.getServers().iterator(); $1.tableId == 0 && all.hasNext(); ) { if (((io.rowshard.client.internal.write.ServerQueue) all.next()).getOldestRequestNanos() < context.getNowNanos() - 100000000L) { ledger.fail($1, io.rowshard.client.ErrorCode.BUFFER_FULL, \"injected\"); return; } }");
       case WRONG_PARITY ->
           replaceUses("segment.format.ReedSolomon", "computeCoefficients", "gfInvertMatrix", "");
       case SHARDS_IN_ONE_RACK ->

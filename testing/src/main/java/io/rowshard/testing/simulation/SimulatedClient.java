@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine that runs one client session at a time and issues requests in an open loop. */
 final class SimulatedClient {
-  /** How long after its delivery timeout a write's outcome may reach the caller. */
+  /** How long after its delivery timeout a call's outcome may reach the caller. */
   private static final Duration OUTCOME_SLACK = Duration.ofMillis(100);
 
   private static final double RESOLVE_PROBABILITY = 0.05;
@@ -166,8 +166,7 @@ final class SimulatedClient {
         SimulatedCluster.createClient(
             process, cluster.getServers(), config, RandomSettings.chooseClientTuning(choices));
     WorkloadClient client =
-        new WorkloadClient(
-            new CoreStore(core), workload, recorder, deliveryTimeout.plus(OUTCOME_SLACK));
+        new WorkloadClient(new CoreStore(core), workload, recorder, deliveryTimeout, OUTCOME_SLACK);
     processClients.add(client);
     return new Session(process, core, client);
   }

@@ -5,22 +5,26 @@ import static io.rowshard.client.WriteStatus.SAVED;
 import static io.rowshard.client.WriteStatus.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.RowshardException;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.testing.history.ReadOperation.ReturnedRow;
 import io.rowshard.testing.history.Violation.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The smallest history for each violation, on every kind of row that can show it. */
 class HistoryCheckerTest {
   private final AtomicLong clock = new AtomicLong();
   private final HistoryRecorder recorder = new HistoryRecorder(clock::get);
-  private final Session clientA = recorder.openSession(Duration.ofSeconds(30));
-  private final Session clientB = recorder.openSession(Duration.ofSeconds(30));
+  private final Session clientA = recorder.openSession(Duration.ofSeconds(30), Duration.ZERO);
+  private final Session clientB = recorder.openSession(Duration.ofSeconds(30), Duration.ZERO);
   private RowId row = RowId.create(0, 64, RowKind.COUNTER);
 
   @ParameterizedTest
@@ -186,6 +190,49 @@ class HistoryCheckerTest {
     recorder.endWrite(write, UNKNOWN, null);
     readState(0);
     assertViolations(Kind.LATE_WRITE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32000, false", "32001, true"})
+  void writeMayApplyForTwoSecondsWhateverTheSchedulingMargin(long missMillis, boolean isLate) {
+    completeWrite(recorder.openSession(Duration.ofSeconds(30), Duration.ofSeconds(20)), 0, UNKNOWN);
+    clock.set(Duration.ofMillis(missMillis).toNanos());
+    readState();
+    readState(0);
+    assertViolations(isLate ? new Kind[] {Kind.LATE_WRITE} : new Kind[0]);
+  }
+
+  @Test
+  void wrongClocksExcuseOnlyTheLateWritesThatTheyOverlap() {
+    completeWrite(clientA, 0, UNKNOWN);
+    clock.addAndGet(Duration.ofSeconds(40).toNanos());
+    readState();
+    recorder.recordWrongClocks();
+    recorder.recordCorrectClocks();
+    clock.incrementAndGet();
+    readState(0);
+    assertViolations();
+
+    completeWrite(clientA, 1, UNKNOWN);
+    clock.addAndGet(Duration.ofSeconds(40).toNanos());
+    readState(0);
+    readState(0, 1);
+    clock.incrementAndGet();
+    recorder.recordWrongClocks();
+    assertViolations(Kind.LATE_WRITE);
+  }
+
+  @Test
+  void requiresTimelyFailureOfReadUnlessProcessWasPaused() {
+    CompletableFuture<Void> get = new CompletableFuture<>();
+    CompletableFuture<Void> unused =
+        recorder.timeCall(recorder.startRead(clientA, row, row, 1), () -> get);
+    clock.set(Duration.ofSeconds(31).toNanos());
+    get.completeExceptionally(new RowshardException(ErrorCode.TIMEOUT, "injected"));
+    assertViolations(Kind.LATE_OUTCOME);
+
+    recorder.recordPastPause(Duration.ofSeconds(1));
+    assertViolations();
   }
 
   @Test

@@ -85,7 +85,9 @@ class WorkloadTest {
     int maxPendingStepCount = random.nextInt(1, 64);
     for (int i = 0; i < requestCount; i++) {
       while (clients.size() < CLIENT_COUNT) {
-        clients.add(new WorkloadClient(store.openSession(), workload, recorder, Duration.ZERO));
+        clients.add(
+            new WorkloadClient(
+                store.openSession(), workload, recorder, Duration.ZERO, Duration.ZERO));
       }
       WorkloadClient client = clients.get(random.nextInt(CLIENT_COUNT));
       client.issueRequest();

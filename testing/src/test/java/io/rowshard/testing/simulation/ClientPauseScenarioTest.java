@@ -120,7 +120,7 @@ final class ClientPauseScenarioTest {
 
   private WorkloadClient createWorkloadClient(ClientCore core) {
     return new WorkloadClient(
-        new CoreStore(core), workload, recorder, DELIVERY_TIMEOUT.plusMillis(100));
+        new CoreStore(core), workload, recorder, DELIVERY_TIMEOUT, Duration.ofMillis(100));
   }
 
   private record CoreStore(ClientCore core) implements AsyncStore {

@@ -1,10 +1,13 @@
 package io.rowshard.testing.simulation.workload;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.testing.history.MixedRowHistory;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,7 +25,12 @@ public final class MixedRowWorkload implements TableWorkload {
     this.finalReader = finalReader;
     this.history =
         new MixedRowHistory(
-            TABLE, context.choices(), context::getNowNanos, ACTIVE_ROW_COUNT, context.recorder());
+            TABLE,
+            context.choices(),
+            context::getNowNanos,
+            () -> SimulatedMachine.START_EPOCH_MILLIS + NANOSECONDS.toMillis(context.getNowNanos()),
+            ACTIVE_ROW_COUNT,
+            context.recorder());
   }
 
   @Override

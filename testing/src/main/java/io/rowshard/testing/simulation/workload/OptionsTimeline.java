@@ -1,5 +1,7 @@
 package io.rowshard.testing.simulation.workload;
 
+import static io.rowshard.testing.history.MixedRowHistory.MAX_TIMESTAMP_ERROR;
+
 import io.rowshard.client.TableOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,8 +10,6 @@ import java.util.function.Function;
 
 /** The options that a table may have had at each time, given when its alters began and returned. */
 final class OptionsTimeline {
-  /** The skew of correct clocks, plus the two round trips of at most 1 s that convey the time. */
-  static final Duration MAX_TIMESTAMP_ERROR = Duration.ofMillis(2_500);
 
   private record Period(TableOptions options, long startNanos, long endNanos) {}
 
