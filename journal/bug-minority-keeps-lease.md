@@ -7,7 +7,7 @@
 **Cause.** An owner needed 8 of 16 sampled machines, which can all lie in a minority. The coordinator assumed that a silent owner's lease ends, although other silent servers could renew it.
 
 **Fix.** An owner asks all machines. A declaration that leaves a segment without a holder to fence waits while most machines are silent, unless most are declared lost.
-The 15 s start again when that majority ends.
+The 15 s start again when that majority ends. [A later fix](bug-earlier-declarations-bypass-lease-wait.md) replaced this count.
 
 **Cost.** Without a coordinator, each server calls every other about once in 5 s. With most machines down, the operator must declare more of them than one segment's holders.
 

@@ -29,6 +29,9 @@ public final class Server {
 
   public final ServerContact contact = new ServerContact();
 
+  /** The highest map version that any of the server's logs has confirmed in this term, or 0. */
+  public long maxAppliedMapVersion;
+
   /** The latest verdict of the health policy. */
   public ServerHealth health = ServerHealth.INITIAL;
 

@@ -10,7 +10,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The closed logs that servers report as impossible to recover. */
 final class BlockedRecoveries {
@@ -49,6 +51,20 @@ final class BlockedRecoveries {
       }
     }
     return List.copyOf(recoveries.values());
+  }
+
+  /**
+   * Returns whether a log has only reports that precede an operator's command. Their server
+   * replaces or removes those after its next attempt, or lets them expire.
+   */
+  boolean hasPendingRetry() {
+    Set<Integer> currentLogIds =
+        listRecoveries().stream().map(BlockedRecovery::getLogId).collect(Collectors.toSet());
+    return reportsByServer.values().stream()
+        .flatMap(List::stream)
+        .map(report -> metadata.getLog(report.getLogId()))
+        .anyMatch(
+            log -> log != null && log.dependentRangeCount > 0 && !currentLogIds.contains(log.id));
   }
 
   private static boolean precedesOperatorCommand(BlockedRecovery report, LogInfo log) {

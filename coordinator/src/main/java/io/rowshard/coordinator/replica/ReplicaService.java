@@ -72,14 +72,14 @@ public final class ReplicaService {
     auditor = new ReplicaAuditor(loop, metadata, channelFactory);
     blockedRecoveries = new BlockedRecoveries(metadata);
     recorder = new LossRecorder(metadata, assigner, auditor);
-    unfencedLogs = new UnfencedLogs(loop, metadata);
+    unfencedLogs = new UnfencedLogs(loop, metadata, assigner);
   }
 
   /** Does the periodic work, in time proportional to the number of servers. */
   public void auditReplicas() {
     auditor.auditServers();
     recorder.withdrawObsoleteDeclarations();
-    unfencedLogs.observeLogs();
+    unfencedLogs.observeOwners();
   }
 
   public void recordHeartbeat(Server server, ReplicaReport report) {
@@ -226,7 +226,7 @@ public final class ReplicaService {
     return new LossOperation(
         auditor,
         servers,
-        () -> unfencedLogs.findWaitReason(servers),
+        () -> unfencedLogs.findWaitReason(servers, command.getConfirmed()),
         () -> planDeclaration(servers, command.getConfirmed(), id));
   }
 
@@ -287,7 +287,10 @@ public final class ReplicaService {
         }
       }
     }
-    return unfencedLogs.findWaitReason(Set.of());
+    if (blockedRecoveries.hasPendingRetry()) {
+      return "a blocked recovery has not been retried since the last declare-lost or accept-loss";
+    }
+    return unfencedLogs.findWaitReason(Set.of(), command.hasFingerprint());
   }
 
   private LossOperation.Plan planAcceptance(ReplicaCommand.AcceptLoss command) {

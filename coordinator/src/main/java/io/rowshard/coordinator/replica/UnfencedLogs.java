@@ -5,10 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.cluster.LogLeases;
 import io.rowshard.protocol.proto.SegmentReplica;
-import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,95 +17,156 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the owners that may still acknowledge writes through replicas that no fence can reach. */
+/**
+ * Ends the leases of owners that may acknowledge writes through replicas that no fence can reach.
+ * {@link LogLeases} has the invariant.
+ */
 final class UnfencedLogs {
-  /**
-   * Witnesses renew a lease until they learn of its log's closure, so a change restarts the wait.
-   */
-  private record LogState(int logId, boolean isClosed, boolean isMajoritySilent) {}
+  /** The wait for the expiry of a silent owner's lease. */
+  private final class LeaseWait {
+    final Server owner;
+    final int registeredLogId;
 
-  private final EventLoop loop;
-  private final Metadata metadata;
-  private final Map<LogState, Long> firstSeenNanos = new HashMap<>();
+    /** The map version that revokes the lease, or 0. */
+    final long revocationVersion;
 
-  private boolean isMajoritySilent;
+    List<Server> renewingServers;
+    long startNanos = loop.getMonotonicNanos();
 
-  UnfencedLogs(EventLoop loop, Metadata metadata) {
-    this.loop = loop;
-    this.metadata = metadata;
-  }
+    LeaseWait(Server owner, boolean isRevoked) {
+      this.owner = owner;
+      registeredLogId = owner.registration.getLogId();
+      revocationVersion = isRevoked ? owner.info.getMapVersion() : 0;
+      renewingServers = listRenewingServers(owner, revocationVersion);
+    }
 
-  /** Records since when each log's owner has been silent. Call this periodically. */
-  void observeLogs() {
-    isMajoritySilent = isMajority(server -> !server.isResponsive());
-    firstSeenNanos
-        .keySet()
-        .removeIf(
-            state ->
-                state.isMajoritySilent != isMajoritySilent
-                    || !hasSilentOwner(metadata.getLog(state.logId)));
-    for (Log log : metadata.getLogs()) {
-      if (hasSilentOwner(log)) {
-        firstSeenNanos.putIfAbsent(
-            new LogState(log.id, log.isClosed(), isMajoritySilent), loop.getMonotonicNanos());
+    boolean isRevoked() {
+      return revocationVersion > 0;
+    }
+
+    boolean isObsolete() {
+      return owner.isResponsive()
+          || owner.registration.getLogId() != registeredLogId
+          || (!isRevoked() && !owner.info.getLive());
+    }
+
+    /**
+     * A server may have renewed the lease just before it left the list, which restarts the wait.
+     */
+    void updateRenewingServers() {
+      if (isRevoked() && renewingServers.isEmpty()) {
+        return;
+      }
+      List<Server> current = listRenewingServers(owner, revocationVersion);
+      if (!current.equals(renewingServers)) {
+        renewingServers = current;
+        startNanos = loop.getMonotonicNanos();
       }
     }
   }
 
-  /** Returns the lease that must expire before {@code servers} are declared lost, or null. */
-  @Nullable String findWaitReason(Set<Server> servers) {
-    observeLogs();
+  private final EventLoop loop;
+  private final Metadata metadata;
+  private final Assigner assigner;
+  private final Map<Server, LeaseWait> waitsByOwner = new HashMap<>();
+
+  UnfencedLogs(EventLoop loop, Metadata metadata, Assigner assigner) {
+    this.loop = loop;
+    this.metadata = metadata;
+    this.assigner = assigner;
+  }
+
+  /** Records since when each silent server's lease has had no renewal. Call this periodically. */
+  void observeOwners() {
+    waitsByOwner.values().removeIf(LeaseWait::isObsolete);
+    for (Log log : metadata.getLogs()) {
+      // A responsive server has either this log open, or has given it up for a later one.
+      if (!log.server.isResponsive()) {
+        waitsByOwner
+            .computeIfAbsent(log.server, owner -> new LeaseWait(owner, !owner.info.getLive()))
+            .updateRenewingServers();
+      }
+    }
+  }
+
+  /**
+   * Returns the lease that must expire before {@code servers} are declared lost, or null. If {@code
+   * isConfirmed}, this revokes the leases of owners that are not evicted.
+   */
+  @Nullable String findWaitReason(Set<Server> servers, boolean isConfirmed) {
+    observeOwners();
     Predicate<Server> isDeclared =
         server ->
             !server.isResponsive() && (servers.contains(server) || server.info.getDeclaredLost());
-    Predicate<SegmentReplica> escapesFence =
+    List<LeaseWait> waits =
+        metadata.getLogs().stream()
+            .filter(log -> !log.server.isResponsive() && escapesFence(log, isDeclared))
+            .map(log -> requireNonNull(waitsByOwner.get(log.server)))
+            .distinct()
+            .toList();
+    for (LeaseWait wait : waits) {
+      // Only an operator can know that a silent majority has stopped.
+      List<Server> undeclared = wait.renewingServers.stream().filter(isDeclared.negate()).toList();
+      if (!undeclared.isEmpty()) {
+        return "the servers %s may renew the lease of server %s; reconnect them, or stop them and declare them lost too"
+            .formatted(undeclared, wait.owner);
+      }
+    }
+    String reason = null;
+    for (LeaseWait wait : waits) {
+      LeaseWait current = isConfirmed && !wait.isRevoked() ? revokeLease(wait.owner) : wait;
+      if (loop.getMonotonicNanos() - current.startNanos < LogLeases.EXPIRY_WAIT_NANOS) {
+        reason = "server %s may acknowledge writes until its lease expires".formatted(wait.owner);
+      }
+    }
+    return reason;
+  }
+
+  /** Unlike an eviction, this needs no other server to take the owner's ranges. */
+  private LeaseWait revokeLease(Server owner) {
+    assigner.restartLog(owner);
+    metadata.putServer(owner.info.toBuilder());
+    LeaseWait wait = new LeaseWait(owner, /* isRevoked= */ true);
+    waitsByOwner.put(owner, wait);
+    return wait;
+  }
+
+  private boolean escapesFence(Log log, Predicate<Server> isDeclared) {
+    Predicate<SegmentReplica> mayAcknowledge =
         replica -> {
           Server holder = requireNonNull(metadata.getServer(replica.getServerId()));
           return isDeclared.test(holder)
               && holder.info.getIncarnation() == replica.getIncarnation();
         };
-    for (Log log : metadata.getLogs()) {
-      Long startNanos = firstSeenNanos.get(new LogState(log.id, log.isClosed(), isMajoritySilent));
-      if (startNanos == null
-          || log.record.getManifest().getSegmentsList().stream()
-              .filter(segment -> !segment.getSealed())
-              .noneMatch(segment -> segment.getReplicasList().stream().allMatch(escapesFence))) {
-        continue;
-      }
-      // Only an operator can know that a silent majority has stopped.
-      if (isMajoritySilent && !isMajority(isDeclared)) {
-        List<String> addresses =
-            metadata.getServers().stream()
-                .filter(
-                    server ->
-                        isMember(server) && !server.isResponsive() && !isDeclared.test(server))
-                .map(server -> server.info.getClientAddress())
-                .toList();
-        return "the silent servers %s may renew the lease of log %d; reconnect them, or stop them and declare them lost too"
-            .formatted(addresses, log.id);
-      }
-      if (loop.getMonotonicNanos() - startNanos < LogLeases.EXPIRY_WAIT_NANOS) {
-        return "server %s may acknowledge writes until the lease of log %d expires"
-            .formatted(log.server, log.id);
+    return log.record.getManifest().getSegmentsList().stream()
+        .filter(segment -> !segment.getSealed())
+        .anyMatch(segment -> segment.getReplicasList().stream().allMatch(mayAcknowledge));
+  }
+
+  /**
+   * Returns the servers that have not applied {@code revocationVersion}, or the silent ones if that
+   * is 0. Returns none if they are no majority in any map that {@code owner} can have. An entry
+   * above the owner's last confirmed version may or may not be a member there, so it counts towards
+   * that majority, but never against it.
+   */
+  private List<Server> listRenewingServers(Server owner, long revocationVersion) {
+    List<Server> renewingServers = new ArrayList<>();
+    List<Server> members = new ArrayList<>();
+    for (Server server : metadata.getServers()) {
+      boolean mayConfirm =
+          revocationVersion == 0
+              ? !server.isResponsive()
+              : server.maxAppliedMapVersion < revocationVersion;
+      boolean isKnownToOwner = server.info.getMapVersion() <= owner.maxAppliedMapVersion;
+      if (isKnownToOwner ? LogLeases.isMember(server.info) : mayConfirm) {
+        members.add(server);
+        if (mayConfirm) {
+          renewingServers.add(server);
+        }
       }
     }
-    return null;
-  }
-
-  /** Returns whether most machines have a server that matches {@code filter}. */
-  private boolean isMajority(Predicate<Server> filter) {
-    List<Server> members = metadata.getServers().stream().filter(UnfencedLogs::isMember).toList();
-    return 2 * Server.countMachines(members.stream().filter(filter).toList())
-        > Server.countMachines(members);
-  }
-
-  /** A server that is declared lost counts, because the owner's map may precede the declaration. */
-  private static boolean isMember(Server server) {
-    return server.info.getLive() || server.info.getState() != ServerInfo.State.DECOMMISSIONED;
-  }
-
-  /** A responsive server has either this log open, or has given it up for a later one. */
-  private static boolean hasSilentOwner(@Nullable Log log) {
-    return log != null && !log.server.isResponsive();
+    return 2 * Server.countMachines(renewingServers) > Server.countMachines(members)
+        ? renewingServers
+        : List.of();
   }
 }

@@ -64,6 +64,8 @@ public final class WatchService {
     }
     if (!request.getPendingMap()) {
       log.appliedMapVersion = request.getMapVersion();
+      log.server.maxAppliedMapVersion =
+          Math.max(log.server.maxAppliedMapVersion, log.appliedMapVersion);
     }
     log.isMapSource = request.getAcceptsReferral();
     Watch replaced = watches.put(log, watch);

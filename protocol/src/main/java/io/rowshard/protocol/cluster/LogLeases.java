@@ -2,7 +2,20 @@ package io.rowshard.protocol.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** The times that stop an owner whose log no fence can reach. Both are on monotonic clocks. */
+import io.rowshard.protocol.proto.ServerInfo;
+
+/**
+ * The rules that stop an owner whose log no fence can reach. All times are on monotonic clocks.
+ *
+ * <p>Only two things renew a lease: a heartbeat response for an open log, and confirmations from a
+ * majority of the {@linkplain #isMember member} machines <em>in the owner's map</em>. A coordinator
+ * <em>revokes</em> a lease by closing the log and rewriting the owner's map entry. A server that
+ * has applied that map version never confirms the log again, even after a restart.
+ *
+ * <p>Invariant: a fence is omitted only {@link #EXPIRY_WAIT_NANOS} after the lease is revoked and
+ * the servers that have not applied the revocation are either no majority in any map that the owner
+ * can have, or all declared lost. Only the latter case relies on the operator.
+ */
 public final class LogLeases {
   /**
    * A log acknowledges for this long after the start of the last call that confirmed it as open.
@@ -15,4 +28,10 @@ public final class LogLeases {
   public static final long EXPIRY_WAIT_NANOS = DURATION_NANOS + SECONDS.toNanos(5);
 
   private LogLeases() {}
+
+  /** Returns whether {@code server} counts. An evicted one may return beyond a partition. */
+  public static boolean isMember(ServerInfo server) {
+    return server.getLive()
+        || !(server.getDeclaredLost() || server.getState() == ServerInfo.State.DECOMMISSIONED);
+  }
 }

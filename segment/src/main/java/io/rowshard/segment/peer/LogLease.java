@@ -4,6 +4,7 @@ import static io.rowshard.protocol.cluster.LogLeases.DURATION_NANOS;
 
 import com.google.common.collect.Iterables;
 import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.cluster.LogLeases;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.RpcException;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * evicted owner at once, but a recovery omits it if all holders of a segment are declared lost.
  *
  * <p>The active coordinator renews the lease. In its absence, <em>witnesses</em> on other machines
- * do: with the local one, they must be a majority of the machines, and know of no eviction.
+ * do: with the local one, they must be a majority of the machines, and know of no revocation.
+ * {@link LogLeases} has the invariant.
  */
 public final class LogLease {
   private static final Logger LOG = LoggerFactory.getLogger(LogLease.class);
@@ -85,8 +87,7 @@ public final class LogLease {
     if (!isEnforced || expiryNanos > minExpiryNanos || local == null) {
       return;
     }
-    List<List<Integer>> witnessIds = chooseWitnessIds(local);
-    for (int serverId : Iterables.concat(witnessIds)) {
+    for (int serverId : Iterables.concat(chooseWitnessIds(local))) {
       Witness witness = getWitness(serverId);
       if (!witness.isCallPending && witness.expiryNanos <= minExpiryNanos) {
         witness.isCallPending = true;
@@ -98,37 +99,36 @@ public final class LogLease {
             confirmed -> {
               witness.isCallPending = false;
               witness.expiryNanos = nowNanos + DURATION_NANOS;
-              extendUntil(computeQuorumExpiryNanos(witnessIds));
+              extendUntil(computeQuorumExpiryNanos(chooseWitnessIds(local)));
             },
             failure -> witness.isCallPending = false);
       }
     }
   }
 
-  /** Serves as a witness. {@code caller} is the caller's entry in its own map. */
+  /**
+   * Serves as a witness. {@code caller} is the caller's entry in its own map. A process without a
+   * map refuses, because its predecessor may have applied a revocation.
+   */
   public CompletableFuture<Empty> confirmMembership(ServerInfo caller) throws RpcException {
     ServerInfo entry = map.getServer(caller.getServerId());
-    if (entry != null
-        && entry.getMapVersion() > caller.getMapVersion()
-        && (!entry.getLive()
-            || entry.getDeclaredLost()
-            || entry.getIncarnation() != caller.getIncarnation())) {
+    if (entry == null || entry.getMapVersion() > caller.getMapVersion()) {
       throw new RpcException(
           Code.UNAVAILABLE,
-          "server_id=%d is evicted, replaced or declared lost at map_version=%d"
-              .formatted(entry.getServerId(), entry.getMapVersion()));
+          "server_id=%d is not in the map, or has changed since map_version=%d"
+              .formatted(caller.getServerId(), caller.getMapVersion()));
     }
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
   }
 
   /**
    * Returns the servers of each other machine. A sample would not do, because its majority can lie
-   * in a minority partition. An evicted server counts, because it may return beyond a partition.
+   * in a minority partition.
    */
   private List<List<Integer>> chooseWitnessIds(ServerInfo local) {
     Map<String, List<Integer>> serverIdsByMachine =
         map.getServers().stream()
-            .filter(LogLease::isMember)
+            .filter(LogLeases::isMember)
             .filter(server -> !server.getMachine().equals(local.getMachine()))
             .collect(
                 Collectors.groupingBy(
@@ -138,11 +138,6 @@ public final class LogLease {
     return List.copyOf(serverIdsByMachine.values());
   }
 
-  private static boolean isMember(ServerInfo server) {
-    return server.getLive()
-        || !(server.getDeclaredLost() || server.getState() == ServerInfo.State.DECOMMISSIONED);
-  }
-
   private long computeQuorumExpiryNanos(List<List<Integer>> witnessIds) {
     int maxSilentCount = witnessIds.size() / 2;
     return witnessIds.stream()
@@ -150,7 +145,9 @@ public final class LogLease {
             serverIds ->
                 serverIds.stream().mapToLong(id -> getWitness(id).expiryNanos).max().orElseThrow())
         .sorted()
-        .toArray()[maxSilentCount];
+        .skip(maxSilentCount)
+        .findFirst()
+        .orElse(Long.MIN_VALUE);
   }
 
   private Witness getWitness(int serverId) {

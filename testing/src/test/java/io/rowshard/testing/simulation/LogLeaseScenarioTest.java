@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.segment.peer.SegmentMethods;
 import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,6 +145,103 @@ class LogLeaseScenarioTest {
   }
 
   @Test
+  void restartedWitnessRenewsNoLease() {
+    partitionServers(holders);
+    declareLost(holders);
+    Node witness = listOtherServers().get(0);
+    scenario.network.heal();
+    partitionHoldersWith(witness);
+    witness.kill();
+    witness.start();
+
+    scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
+  }
+
+  @Test
+  void earlierDeclarationsDoNotEndTheWaitForAWitness() {
+    List<Node> added = addServers(2);
+    added.forEach(Node::kill);
+    simulation.runFor(Duration.ofSeconds(3));
+    declareLost(added);
+    simulation.runFor(Duration.ofSeconds(2));
+    Node witness = listOtherServers().get(0);
+    partitionHoldersWith(witness);
+
+    assertDeclarationWaitsFor(witness);
+  }
+
+  @Test
+  void addedServersDoNotEndTheWaitForAWitness() {
+    Node witness = listOtherServers().get(0);
+    partitionHoldersWith(witness);
+    addServers(2);
+
+    assertDeclarationWaitsFor(witness);
+  }
+
+  @Test
+  void decommissionDoesNotEndTheWaitForAWitness() {
+    Node witness = addServers(1).get(0);
+    scenario.network.isolate(witness.getMachine());
+    SimulatedMachine owner = scenario.getOwner().getMachine();
+    discardWatches(owner);
+    simulation.await(
+        scenario.getAdmin().decommissionServer(SimulatedCluster.getClientAddress(witness)));
+    scenario.network.heal();
+    partitionHoldersWith(witness);
+
+    assertDeclarationWaitsFor(witness);
+  }
+
+  @Test
+  void declarationWaitsForAResponsiveWitnessWithAnOldMap() {
+    Node witness = listOtherServers().get(0);
+    discardWatches(witness.getMachine());
+    addServers(1); // Completes the witness's pending watch.
+    partitionServers(holders);
+
+    assertDeclarationWaitsFor(witness);
+  }
+
+  @Test
+  void declarationDoesNotWaitForASilentMinority() {
+    Node witness = addServers(2).get(0);
+    partitionHoldersWith(witness);
+
+    declareLost(holders);
+
+    scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
+  }
+
+  @Test
+  void ownerThatIsNotEvictedAcknowledgesNothingAfterTheDeclaration() {
+    listOtherServers().get(0).kill();
+    simulation.runFor(Duration.ofSeconds(3));
+    declareLost(listOtherServers().subList(0, 1));
+    simulation.runFor(Duration.ofSeconds(2));
+    // An eviction would leave two machines. These still reach the owner, and renew its lease.
+    for (Node coordinator : scenario.cluster.getCoordinators()) {
+      for (Node holder : holders) {
+        scenario.network.block(holder.getMachine(), coordinator.getMachine());
+        scenario.network.block(coordinator.getMachine(), holder.getMachine());
+      }
+    }
+    // The holders are most of the remaining machines, so they must not confirm each other.
+    scenario.network.setFrameFilter(
+        (source, target, frame) ->
+            holders.stream().anyMatch(holder -> holder.getMachine() == target)
+                    && Scenario.getMethodId(frame) == SegmentMethods.CONFIRM_MEMBERSHIP.id()
+                    && holders.stream().anyMatch(holder -> holder.getMachine() == source)
+                ? Verdict.DISCARD_REST
+                : Verdict.DELIVER);
+
+    declareLost(holders);
+    partitionServers(holders);
+
+    scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
+  }
+
+  @Test
   void minorityOfManyMachinesLosesItsLease() {
     List<Node> added = Stream.generate(() -> scenario.cluster.addServer("")).limit(14).toList();
     simulation.runUntil(() -> added.stream().allMatch(scenario.cluster::isReady));
@@ -188,6 +289,47 @@ class LogLeaseScenarioTest {
                 servers.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new)));
 
     scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
+  }
+
+  private List<Node> listOtherServers() {
+    return scenario.cluster.getServers().stream().filter(node -> !holders.contains(node)).toList();
+  }
+
+  @CanIgnoreReturnValue
+  private List<Node> addServers(int count) {
+    List<Node> added = Stream.generate(() -> scenario.cluster.addServer("")).limit(count).toList();
+    simulation.runUntil(() -> added.stream().allMatch(scenario.cluster::isReady));
+    simulation.runFor(Duration.ofSeconds(2));
+    return added;
+  }
+
+  private void declareLost(List<Node> servers) {
+    ClientCore operator =
+        SimulatedCluster.createClient(
+            scenario.observerProcess,
+            listOtherServers().subList(1, 3),
+            ClientConfig.builder().deliveryTimeout(Duration.ofSeconds(50)),
+            ClientTuning.defaults());
+    String[] addresses =
+        servers.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new);
+    simulation.await(operator.getAdmin().declareReplicasLost(addresses));
+  }
+
+  private void assertDeclarationWaitsFor(Node witness) {
+    assertThatThrownBy(() -> declareLost(holders))
+        .hasMessageContaining("[" + SimulatedCluster.getClientAddress(witness) + "] may renew");
+  }
+
+  private void discardWatches(SimulatedMachine machine) {
+    scenario.network.setFrameFilter(
+        (source, target, frame) ->
+            source == machine && Scenario.getMethodId(frame) == Methods.WATCH.id()
+                ? Verdict.DISCARD_REST
+                : Verdict.DELIVER);
+  }
+
+  private void partitionHoldersWith(Node witness) {
+    partitionServers(Stream.concat(holders.stream(), Stream.of(witness)).toList());
   }
 
   private void partitionServers(List<Node> servers) {

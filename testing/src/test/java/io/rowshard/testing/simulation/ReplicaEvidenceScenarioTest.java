@@ -180,6 +180,20 @@ class ReplicaEvidenceScenarioTest {
     waitUntilHealthy();
   }
 
+  @Test
+  void reportImmediatelyAfterTheDeclarationIncludesItsLog() {
+    simulation.runFor(Duration.ofSeconds(2));
+    servers.forEach(server -> restart(server, SimulatedDisk::erase));
+    assertRecoveryWaitsFor(servers);
+    servers.forEach(this::declareLost);
+
+    LossReport report = simulation.await(admin.findDataLoss());
+
+    assertThat(report.getRangeCount()).isOne();
+    simulation.await(admin.acceptDataLoss(report));
+    scenario.save(Scenario.createPut("later"));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void statusNamesTheAcceptanceOnlyAfterTheDeclarations(boolean hasLostRun) {
