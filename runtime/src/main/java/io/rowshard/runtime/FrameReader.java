@@ -1,7 +1,5 @@
 package io.rowshard.runtime;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -139,8 +137,10 @@ final class FrameReader {
       return;
     }
     partialFrame = frame;
+    if (reservation != null) {
+      reservation.recordProgress(newSize, capacity);
+    }
     if (isGranted) {
-      requireNonNull(reservation).recordProgress();
       releaseBudget();
     } else {
       budget.reserve(this, capacity - budgetBytes);

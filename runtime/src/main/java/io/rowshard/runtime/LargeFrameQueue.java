@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A frame takes at most half of the free memory, so smaller frames do not wait for larger ones.
  * One further frame at a time is granted beyond the capacity, in arrival order, so none starves.
+ *
+ * <p>A paused sender's rate is unknown. While a slow sender holds memory, the waiting frames are
+ * therefore <i>probed</i>, one at a time: each is read without a grant for as long as its rate
+ * would complete it in 5 s. The reader charges those bytes to its budget, of which probed frames
+ * take at most half.
  */
 final class LargeFrameQueue {
   /** A frame of at most this size needs no reservation. While frames wait, no read is larger. */
@@ -21,6 +26,12 @@ final class LargeFrameQueue {
 
   /** While frames wait, a granted one must receive a byte within this many checks, or 5 s. */
   private static final int MAX_IDLE_CHECK_COUNT = 50;
+
+  /** A frame is slow if it takes more than this many checks, or 5 s. */
+  private static final int MAX_FAST_CHECK_COUNT = 50;
+
+  /** A probed sender has this many checks to resume. */
+  private static final int PROBE_START_CHECK_COUNT = 5;
 
   /** The connection of a frame. */
   interface Receiver {
@@ -39,6 +50,14 @@ final class LargeFrameQueue {
     private final Receiver receiver;
     private final int frameBytes;
     private int idleCheckCount;
+    private int grantedCheckCount;
+    private long probeCheckCount;
+    private int receivedBytes;
+    private int allocatedBytes;
+    private boolean wasProbed;
+
+    /** What the frame takes of {@link #freeProbeBytes}. */
+    private int probeBytes;
 
     private Reservation(Receiver receiver, int frameBytes) {
       this.receiver = receiver;
@@ -49,13 +68,29 @@ final class LargeFrameQueue {
       return granted.contains(this);
     }
 
-    void recordProgress() {
+    void recordProgress(int receivedBytes, int allocatedBytes) {
+      this.receivedBytes = receivedBytes;
+      this.allocatedBytes = allocatedBytes;
       idleCheckCount = 0;
+    }
+
+    private void setProbeBytes(int byteCount) {
+      freeProbeBytes += probeBytes - byteCount;
+      probeBytes = byteCount;
+    }
+
+    private void finishWait() {
+      setProbeBytes(0);
+      if (probe == this) {
+        probe = null;
+      }
+      receiver.setPaused(false);
     }
 
     void release() {
       if (waiting.remove(this)) {
-        receiver.setPaused(false);
+        finishWait();
+        startProbe();
       } else if (granted.remove(this)) {
         if (overflow == this) {
           overflow = null;
@@ -73,6 +108,11 @@ final class LargeFrameQueue {
   private final Set<Reservation> waiting = new LinkedHashSet<>();
   private long freeBytes;
   private @Nullable Reservation overflow;
+  private long freeProbeBytes;
+
+  /** The waiting frame that is being read. */
+  private @Nullable Reservation probe;
+
   private boolean isCheckScheduled;
 
   /** While {@code isPollingPaused}, no sender counts as idle. */
@@ -80,6 +120,7 @@ final class LargeFrameQueue {
     this.loop = loop;
     this.isPollingPaused = isPollingPaused;
     freeBytes = capacityBytes;
+    freeProbeBytes = capacityBytes / 2;
   }
 
   boolean hasWaitingFrames() {
@@ -114,8 +155,39 @@ final class LargeFrameQueue {
       Reservation reservation = iterator.next();
       if (tryGrant(reservation)) {
         iterator.remove();
-        reservation.receiver.setPaused(false);
+        reservation.finishWait();
       }
+    }
+  }
+
+  /** Takes the newest frame, so that a backlog of slow ones does not delay it. */
+  private void startProbe() {
+    if (probe != null
+        || granted.stream().noneMatch(frame -> frame.grantedCheckCount > MAX_FAST_CHECK_COUNT)) {
+      return;
+    }
+    for (Reservation reservation : waiting) {
+      if (!reservation.wasProbed && reservation.frameBytes <= freeProbeBytes) {
+        probe = reservation;
+      }
+    }
+    if (probe != null) {
+      probe.wasProbed = true;
+      probe.setProbeBytes(probe.frameBytes);
+      probe.receiver.setPaused(false);
+    }
+  }
+
+  /** A slow frame keeps its bytes and its position in the queue. */
+  private void pauseSlowProbe() {
+    if (probe == null) {
+      return;
+    }
+    long checkCount = ++probe.probeCheckCount - PROBE_START_CHECK_COUNT;
+    if (probe.receivedBytes < probe.frameBytes * checkCount / MAX_FAST_CHECK_COUNT) {
+      probe.setProbeBytes(probe.allocatedBytes);
+      probe.receiver.setPaused(true);
+      probe = null;
     }
   }
 
@@ -131,6 +203,7 @@ final class LargeFrameQueue {
     isCheckScheduled = false;
     if (hasWaitingFrames() && !isPollingPaused.getAsBoolean()) {
       for (Reservation reservation : List.copyOf(granted)) {
+        reservation.grantedCheckCount++;
         if (++reservation.idleCheckCount > MAX_IDLE_CHECK_COUNT) {
           reservation.receiver.fail(
               new IOException(
@@ -138,6 +211,8 @@ final class LargeFrameQueue {
                       .formatted(reservation.frameBytes, waiting.size())));
         }
       }
+      pauseSlowProbe();
+      startProbe();
     }
     List.copyOf(waiting).forEach(reservation -> reservation.receiver.onStillPaused());
     scheduleCheck();

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,44 @@ final class PartialFrameTest {
         .failsWithin(Duration.ofSeconds(50))
         .withThrowableThat()
         .withMessageContaining("is idle");
+  }
+
+  @Test
+  void fastRequestPassesSlowOnesWithoutClosingThem() throws Exception {
+    int port = listenForClients();
+    // Each of up to two relays grants 16 frames.
+    for (int i = 0; i < 40; i++) {
+      startFrame(new Socket(InetAddress.getLoopbackAddress(), port));
+    }
+    List<Socket> slowSockets = List.copyOf(sockets);
+    for (Socket socket : slowSockets) {
+      // A keep-alive shows that the frame has its reservation.
+      while (socket.getInputStream().available() == 0) {
+        sendSingleBytes(slowSockets);
+      }
+    }
+    Socket fastSocket = new Socket(InetAddress.getLoopbackAddress(), port);
+    startFrame(fastSocket);
+    FutureTask<Socket> transfer =
+        new FutureTask<>(
+            () -> {
+              fastSocket.getOutputStream().write(new byte[FRAME_BYTES - 1]);
+              return fastSocket;
+            });
+    new Thread(transfer).start();
+
+    while (!firstFrameBytes.isDone()) {
+      sendSingleBytes(slowSockets);
+    }
+
+    assertThat(firstFrameBytes).isCompletedWithValue(FRAME_BYTES);
+  }
+
+  private static void sendSingleBytes(List<Socket> senders) throws Exception {
+    for (Socket socket : senders) {
+      socket.getOutputStream().write(0);
+    }
+    Thread.sleep(10);
   }
 
   private void startFrame(Socket socket) throws IOException {
