@@ -11,7 +11,7 @@ and did not add up overwrites of different columns. It also missed a few large r
 **Fix.** Runs also sample cells and rows by hash, weighted by size (`GarbageSampleBuilder`), and count their tombstones exactly. `GarbageEstimate` compares
 these samples. It remains an estimate: it can miss a few large cells whose tombstones or short new values are among thousands of others in one run.
 
-**Cost.** Flushes and merges hash every column name. A run grows by 4 to 12 KiB, and its estimate takes 4 to 10 KiB of heap instead of 3. Rows that are
+**Cost.** Flushes and merges hash every column name. A run grows by 4 to 12 KiB, and its estimate takes 2 to 4 KiB of heap instead of 3. Rows that are
 replaced by a delete and a put are merged at an eighth of garbage instead of a quarter. Runs of format version 3 keep the old estimate until they are merged.
 
 **Tests:** `ColumnGarbageScenarioTest`, `GarbageEstimateTest`.

@@ -28,8 +28,8 @@ public final class ServerRangeBudget {
   /** A snapshot's range keeps its runs packed. */
   private static final int HEAP_BYTES_PER_SNAPSHOT_RANGE = 2 << 10;
 
-  /** An open run has a summary, a footer and a sample of its rows. */
-  private static final int HEAP_BYTES_PER_RUN = 3 << 10;
+  /** An open run has a summary, a footer and a garbage estimate of about 2 KiB. */
+  private static final int HEAP_BYTES_PER_RUN = 4 << 10;
 
   /** The copies of a range's bounds, and of a packed manifest or its file IDs. */
   private static final int COPY_COUNT = 3;

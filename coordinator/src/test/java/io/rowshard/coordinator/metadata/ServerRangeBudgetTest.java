@@ -88,6 +88,23 @@ final class ServerRangeBudgetTest {
     assertThat(runBudget - budget.getRunBudget()).isBetween(10, 50);
   }
 
+  @ParameterizedTest
+  @CsvSource({"60000, 80", "320000, 15"})
+  void defaultMemoryOf300ServersInThreeRacksAdmitsTheDocumentedSizes(int rangeCount, int runCount) {
+    budget.setServers(
+        createServers(300, 300, 3).stream()
+            .map(server -> server.toBuilder().setRangeMemoryBytes(128 << 20).build())
+            .toList());
+    RangeRecord range = createRange(runCount);
+
+    for (int index = 0; index < rangeCount; index++) {
+      budget.countRange(range, /* isInSnapshot= */ false, 1);
+    }
+
+    assertThat(budget.getPressure()).isEqualTo(MetadataPressure.NO_PRESSURE);
+    assertThat(budget.getRunBudget()).isGreaterThanOrEqualTo(runCount);
+  }
+
   private void assertFreeBytes(long expectedBytes) {
     assertThatCode(() -> budget.checkCapacity(expectedBytes)).doesNotThrowAnyException();
     assertThatThrownBy(() -> budget.checkCapacity(expectedBytes + 1))

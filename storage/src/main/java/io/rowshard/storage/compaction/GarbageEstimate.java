@@ -3,23 +3,43 @@ package io.rowshard.storage.compaction;
 import io.rowshard.protocol.proto.GarbageSample;
 import io.rowshard.protocol.proto.SampledItem;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
- * Estimates the garbage of one run from its {@link GarbageSample} and those of newer runs. It takes
- * 20 bytes for each item, which is usually 4 to 6 KiB.
+ * Estimates the garbage of one run from its {@link GarbageSample} and those of newer runs.
  *
  * <p>Every run samples an item if its hash is below a threshold. Two runs therefore both sample it
  * with the lesser of their probabilities, and its size divided by that is an unbiased estimate.
+ *
+ * <p>Every open run has an estimate, so an item is packed into 64 bits, and all usually take 2 KiB.
+ * A weight is the inverse of a probability. {@code newerWeight} is the least of the newer items
+ * that hide this one, or {@link #NOT_HIDDEN}.
+ *
+ * <pre>
+ * item: lowHashBits:33 hidesOlder:1 rawBytes:10 weight:10 newerWeight:10
+ * </pre>
  */
 public final class GarbageEstimate {
-  private final long[] hashes;
-  private final float[] rawBytes;
-  private final float[] probabilities;
-  private final BitSet hidingIndexes = new BitSet();
+  private static final int CODE_BITS = 10;
+  private static final int CODE_MASK = (1 << CODE_BITS) - 1;
+  private static final int NOT_HIDDEN = CODE_MASK;
+  private static final int NEWER_WEIGHT_SHIFT = 0;
+  private static final int WEIGHT_SHIFT = CODE_BITS;
+  private static final int RAW_BYTES_SHIFT = 2 * CODE_BITS;
+  private static final long HIDES_OLDER = 1L << (3 * CODE_BITS);
+  private static final int HASH_SHIFT = 3 * CODE_BITS + 1;
 
-  /** For each item, the highest probability of a newer item that hides it, or 0. */
-  private final float[] newerProbabilities;
+  /** Covers the hash and {@link #HIDES_OLDER}. */
+  private static final long KEY_MASK = -HIDES_OLDER;
+
+  /** A code is a logarithm to this base. It covers 1 to 10^13, with an error of at most 1.5%. */
+  private static final double CODE_BASE = 1.03;
+
+  private static final double[] VALUES_BY_CODE =
+      IntStream.range(0, NOT_HIDDEN).mapToDouble(code -> StrictMath.pow(CODE_BASE, code)).toArray();
+
+  /** Ascending by the bits of {@link #KEY_MASK}. */
+  private final long[] items;
 
   private final double totalBytes;
   private final double tombstoneShare;
@@ -27,20 +47,29 @@ public final class GarbageEstimate {
 
   /** Copies the {@code sample} of a run whose rows take {@code rowBytes} before compression. */
   public GarbageEstimate(GarbageSample sample, long rowBytes) {
-    int count = sample.getItemsCount();
-    hashes = new long[count];
-    rawBytes = new float[count];
-    probabilities = new float[count];
-    newerProbabilities = new float[count];
-    for (int index = 0; index < count; index++) {
-      SampledItem item = sample.getItems(index);
-      hashes[index] = item.getHash();
-      rawBytes[index] = (float) item.getRawBytes();
-      probabilities[index] = item.getProbability();
-      hidingIndexes.set(index, item.getHidesOlder());
-    }
+    items = new long[sample.getItemsCount()];
+    Arrays.setAll(items, index -> packItem(sample.getItems(index)));
+    Arrays.sort(items);
     totalBytes = (double) Math.max(1, rowBytes);
     tombstoneShare = sample.getTombstoneBytes() / totalBytes;
+  }
+
+  /** The high bits of a hash select the item, so only the low ones are uniform. */
+  private static long packItem(SampledItem item) {
+    return (item.getHash() << HASH_SHIFT)
+        | (item.getHidesOlder() ? HIDES_OLDER : 0)
+        | (encodeValue((double) item.getRawBytes()) << RAW_BYTES_SHIFT)
+        | (encodeValue(1.0 / item.getProbability()) << WEIGHT_SHIFT)
+        | NOT_HIDDEN;
+  }
+
+  private static long encodeValue(double value) {
+    long code = Math.round(StrictMath.log(value) / StrictMath.log(CODE_BASE));
+    return Math.max(0, Math.min(NOT_HIDDEN - 1, code));
+  }
+
+  private static int getCode(long item, int shift) {
+    return (int) (item >>> shift) & CODE_MASK;
   }
 
   /** Returns the share of the rows' bytes that the runs given to {@link #compareWith} hide. */
@@ -55,17 +84,27 @@ public final class GarbageEstimate {
   /** Records what the run of the {@code newer} estimate overwrites or deletes. */
   public void compareWith(GarbageEstimate newer) {
     double hiddenBytes = 0;
-    for (int index = 0; index < hashes.length; index++) {
-      int newerIndex = Arrays.binarySearch(newer.hashes, hashes[index]);
-      if (newerIndex >= 0 && newer.hidingIndexes.get(newerIndex)) {
-        newerProbabilities[index] =
-            Math.max(newerProbabilities[index], newer.probabilities[newerIndex]);
-      }
-      if (newerProbabilities[index] > 0) {
-        hiddenBytes += rawBytes[index] / Math.min(probabilities[index], newerProbabilities[index]);
+    for (int index = 0; index < items.length; index++) {
+      long item = items[index];
+      int newerCode = Math.min(getCode(item, NEWER_WEIGHT_SHIFT), newer.findHidingWeightCode(item));
+      if (newerCode != NOT_HIDDEN) {
+        items[index] = (item & ~CODE_MASK) | newerCode;
+        hiddenBytes +=
+            VALUES_BY_CODE[getCode(item, RAW_BYTES_SHIFT)]
+                * VALUES_BY_CODE[Math.max(getCode(item, WEIGHT_SHIFT), newerCode)];
       }
     }
     // An overwritten cell of a deleted row counts twice, which only advances a merge.
     hiddenShare = Math.min(1, hiddenBytes / totalBytes);
+  }
+
+  /** Returns the weight's code of the item that hides {@code olderItem}, or {@link #NOT_HIDDEN}. */
+  private int findHidingWeightCode(long olderItem) {
+    long key = (olderItem & KEY_MASK) | HIDES_OLDER;
+    int result = Arrays.binarySearch(items, key);
+    int index = result >= 0 ? result : -result - 1;
+    return index < items.length && (items[index] & KEY_MASK) == key
+        ? getCode(items[index], WEIGHT_SHIFT)
+        : NOT_HIDDEN;
   }
 }

@@ -1,9 +1,11 @@
 package io.rowshard.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import com.google.common.primitives.Ints;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
 import java.util.Collections;
@@ -25,6 +27,18 @@ class SnapshotMemoryScenarioTest {
           1,
           Collections.nCopies(SERVER_COUNT, ""),
           server -> server.memoryBytes(MEMORY_BYTES).rangeMemoryBytes(MEMORY_BYTES));
+
+  @Test
+  void defaultBudgetIsAnEighthOfTheHeapOfTheSurvivingServers() {
+    Scenario defaults =
+        new Scenario(
+            1, Collections.nCopies(SERVER_COUNT, ""), server -> server.memoryBytes(384 << 20));
+    List<byte[]> splitKeys = IntStream.range(1, 14_000).mapToObj(Ints::toByteArray).toList();
+
+    assertThatThrownBy(
+            () -> defaults.simulation.await(defaults.getAdmin().createTable("source", splitKeys)))
+        .hasMessageContaining("but %d are available", (SERVER_COUNT - 1) * (32 << 20));
+  }
 
   @Test
   void snapshotsAreRefusedBeforeTheirRangesExceedTheServersMemory() {
