@@ -24,14 +24,15 @@ import java.util.List;
 /**
  * Drops the outcomes that a client acknowledges outside a batch, or the session that it releases,
  * in all open ranges. Each drop is logged, or a recovery would restore state that no client
- * acknowledges again. A range whose marks are spilled can log nothing, so it keeps the mark, and
- * drops the outcomes only from the heap.
+ * acknowledges again. A range can log nothing while its marks are spilled or the cluster is full.
+ * It then keeps the mark, and drops the outcomes only from the heap.
  */
 public final class AcknowledgementProcessor {
   static final long NO_ROWS = 0;
 
   private final EventLoop loop;
   private final Admission admission;
+  private final WriteAdmission writeAdmission;
   private final RangeTable ranges;
   private final GroupCommitter groups;
   private final Flusher flusher;
@@ -44,6 +45,7 @@ public final class AcknowledgementProcessor {
   public AcknowledgementProcessor(
       EventLoop loop,
       Admission admission,
+      WriteAdmission writeAdmission,
       RangeTable ranges,
       GroupCommitter groups,
       Flusher flusher,
@@ -51,6 +53,7 @@ public final class AcknowledgementProcessor {
       long groupIntervalNanos) {
     this.loop = loop;
     this.admission = admission;
+    this.writeAdmission = writeAdmission;
     this.ranges = ranges;
     this.groups = groups;
     this.flusher = flusher;
@@ -120,12 +123,13 @@ public final class AcknowledgementProcessor {
       RangeSessions sessions = range.getSessions();
       List<SequenceInterval> laterIntervals =
           sessions.findAcknowledgedIntervals(sessionId, acknowledgedBelow, unknownSequences);
-      if (releasesSession && sessions.hasUsableMarks() && hasOnlyAcknowledgedWrites(sessions)) {
+      boolean canLog = writeAdmission.admitsSessionRecords() && sessions.hasUsableMarks();
+      if (releasesSession && canLog && hasOnlyAcknowledgedWrites(sessions)) {
         appendRecord(range, MutationRecord.RELEASED, List.of());
         sessions.releaseSession(sessionId);
         groups.finishRecord();
       } else if (sessions.acknowledgeOutcomes(sessionId, acknowledgedBelow, unknownSequences)
-          && sessions.hasUsableMarks()) {
+          && canLog) {
         appendRecord(
             range,
             unknownSequences.length == 0

@@ -141,6 +141,82 @@ final class FullDiskScenarioTest {
     assertThat(scenario.readText("value")).isEqualTo("first");
   }
 
+  @Test
+  void readsContinueAfterAResolveWithoutSpaceForTheLog() throws IOException {
+    WriteException failure = scenario.awaitFailure(applyIncrementWithoutReplyAndFillCluster());
+    scenario.dropRepliesAndHeal();
+    restartWithoutSpaceForTheLog();
+
+    WriteStatus status = simulation.await(scenario.client.resolve(failure));
+
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(1);
+    assertThat(status).isEqualTo(WriteStatus.SAVED);
+  }
+
+  @Test
+  void unappliedWriteIsResolvedOnceTheLogHasSpace() {
+    WriteException failure = loseIncrement();
+    restartWithoutSpaceForTheLog();
+
+    assertThat(simulation.await(scenario.client.resolve(failure))).isEqualTo(WriteStatus.UNKNOWN);
+    assertThat(scenario.readText("value")).isEqualTo("first");
+
+    servers.forEach(server -> getDisk(server).setCapacityBytes(DISK_BYTES));
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(simulation.await(scenario.client.resolve(failure)))
+        .isEqualTo(WriteStatus.NOT_APPLIED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "NOT_APPLIED needs a log record, which a full cluster does not add",
+      withExceptions = MultipleFailuresError.class)
+  void unappliedWriteIsResolvedInAFullCluster() throws IOException {
+    WriteException failure = loseIncrement();
+    fillDisk(scenario.findOtherServer(), DISK_BYTES, RESERVE_BYTES * 6 / 10);
+    assertClusterIsFull();
+
+    WriteStatus status = simulation.await(scenario.client.resolve(failure));
+
+    assertSoftly(softly -> softly.assertThat(status).isEqualTo(WriteStatus.NOT_APPLIED));
+  }
+
+  @Test
+  void readsContinueAfterAClientClosesWithoutSpaceForTheLog() throws IOException {
+    WriteException failure = scenario.awaitFailure(applyIncrementWithoutReplyAndFillCluster());
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    scenario.dropRepliesAndHeal();
+    restartWithoutSpaceForTheLog();
+
+    assertClusterIsFull(); // A client releases its session only on servers that it has written to.
+    simulation.await(scenario.client.closeWithoutReport(Duration.ofSeconds(5)));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(1);
+  }
+
+  private WriteException loseIncrement() {
+    scenario.save(createPut("first"));
+    List<byte[]> requests = scenario.interceptRequests();
+    WriteException failure = scenario.awaitFailure(scenario.client.write(createIncrement(1)));
+    assertThat(requests).isNotEmpty();
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+    scenario.network.setFrameFilter(null);
+    scenario.dropRepliesAndHeal();
+    return failure;
+  }
+
+  /** The segments of the new logs are empty files, to which no group can be appended. */
+  private void restartWithoutSpaceForTheLog() {
+    scenario.flushTable();
+    getDisk(servers.get(0)).setCapacityBytes(1000);
+    simulation.runFor(Duration.ofSeconds(3));
+    steps.stopServers(servers);
+    servers.forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
   private CompletableFuture<WriteResult> applyIncrementWithoutReplyAndFillCluster()
       throws IOException {
     scenario.save(createPut("first"));
@@ -238,6 +314,32 @@ final class FullDiskScenarioTest {
     simulation.runFor(Duration.ofMinutes(2));
 
     steps.assertAllSucceed(List.of(scenario.client.write(createPut("second"))));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each snapshot copies a shared run before its duplicate is deleted",
+      withExceptions = MultipleFailuresError.class)
+  void writesSucceedWhileSnapshotsRepairTheirSharedRuns() throws IOException {
+    writeRuns(6);
+    for (int index = 0; index < 14; index++) {
+      simulation.await(scenario.getAdmin().createSnapshot("snapshot-" + index, List.of(TABLE)));
+    }
+    Node holder = scenario.findOtherServer();
+    Node addedServer = scenario.cluster.addServer("");
+    simulation.runUntil(() -> scenario.cluster.isReady(addedServer));
+    simulation.runFor(Duration.ofSeconds(5));
+    Set<Long> originalFileIds = listRunFileIds();
+    // The table and the snapshots need one copy each, and the logs take up to 3 MB.
+    fillDisk(addedServer, 4 * DISK_BYTES, 4 * RESERVE_BYTES + 5 * 6 * RUN_BYTES);
+
+    steps.stopServers(List.of(holder));
+
+    for (int index = 0; index < 480; index++) {
+      steps.assertAllSucceed(List.of(scenario.client.write(createPut("second"))));
+      simulation.runFor(Duration.ofMillis(250));
+    }
+    assertThat(listRunFileIds()).doesNotContainAnyElementsOf(originalFileIds);
   }
 
   @Test
