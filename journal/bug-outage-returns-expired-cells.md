@@ -7,7 +7,7 @@
 **Cause.** After a restart of all nodes, expiry [catches up slowly](bug-clock-jump-failover.md), and a purge used that late time.
 
 **Fix.** Such a purge erases everything else, and ends with `PURGE_INCOMPLETE`. A first version expired the cells by the voted time instead. A second model-run attempt
-showed that it deleted live rows after a restart with wrong clocks.
+showed that it deleted live rows after a restart with wrong clocks. A third showed a false success before a term's first vote, for which the purge now waits.
 
 **Cost.** No purge of a table with a time to live succeeds until expiry has caught up. `TableRecord.purge_precedes_expiry` is a new stored field.
 

@@ -110,6 +110,9 @@ public final class ExpiryTime {
       target.advanceTo(Math.min(time.getInitialMillis(), serverLimitMillis));
     }
     commitStep(target.getMillis());
+    if (mayAdvance && target.isSet()) {
+      votedMillis = isPrecise(time) ? time.getEarliestMillis() : time.getInitialMillis();
+    }
     if (!hasCaughtUp && time.getInitialMillis() != 0) {
       committer.runAfterCommit(() -> hasCaughtUp = true);
     }
@@ -121,19 +124,20 @@ public final class ExpiryTime {
   }
 
   private void updateTarget(ClusterTime time) {
-    votedMillis = time.getEarliestMillis();
+    long earliestMillis = time.getEarliestMillis();
     // The lower bound of an imprecise vote may be the reading of one slow clock.
     target.setMillis(
         Math.min(
             limitMillis,
-            isPrecise(time) ? votedMillis : Math.max(votedMillis, target.getMillis())));
+            isPrecise(time) ? earliestMillis : Math.max(earliestMillis, target.getMillis())));
   }
 
   /**
-   * Returns the time that has passed according to the clocks, which expiry may not have reached.
+   * Returns the time that has passed according to the clocks, which expiry may not have reached, or
+   * 0 if it is not known.
    */
   public long getVotedMillis() {
-    return Math.max(votedMillis, metadata.getExpiryTimeMillis());
+    return votedMillis;
   }
 
   private void commitStep(long targetMillis) {

@@ -199,6 +199,9 @@ final class TableCommands {
   void startPurge(String name, long baseVersion, long timeMillis) throws RpcException {
     Table table = PurgeService.findPurgeableTable(metadata, name);
     if (table != null && table.getInfo().getPurgeVersion() <= baseVersion) {
+      if (timeMillis == 0 && table.getInfo().getOptions().getTimeToLiveMillis() > 0) {
+        throw new RpcException(Code.UNAVAILABLE, "the cluster time is not known yet");
+      }
       TableInfo.Builder info = recordCutoffs(table.getInfo());
       long dueCutoffMillis =
           TableExpiry.computeRowCutoffMillis(table.getInfo(), timeMillis - TableExpiry.STEP_MILLIS);

@@ -5,6 +5,7 @@ import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createIncrement;
 import static io.rowshard.testing.simulation.Scenario.createPut;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,8 @@ import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
+import io.rowshard.protocol.Methods;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -199,11 +202,24 @@ final class LateExpiryScenarioTest {
         .isPresent();
   }
 
-  @Test
-  void purgeIsIncompleteUntilExpiryHasCaughtUp() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeIsIncompleteUntilExpiryHasCaughtUp(boolean precedesVote) {
     restartAfterOutage(Duration.ofMinutes(16));
     scenario.simulation.runFor(Duration.ofSeconds(10));
-    scenario.simulation.await(scenario.getAdmin().startPurge(TABLE));
+    if (precedesVote) {
+      scenario.network.setFrameFilter(
+          (source, target, frame) ->
+              Scenario.getMethodId(frame) == Methods.READ_CLOCK.id()
+                  ? Verdict.HOLD
+                  : Verdict.DELIVER);
+      requireNonNull(scenario.cluster.findActiveCoordinator()).kill();
+    }
+    CompletableFuture<?> start = scenario.getAdmin().startPurge(TABLE);
+    scenario.simulation.runFor(Duration.ofMillis(2500));
+    scenario.network.setFrameFilter(null);
+    scenario.simulation.getMachines().forEach(scenario.network::releaseHeldFrames);
+    scenario.simulation.await(start);
     CompletableFuture<?> early = scenario.getAdmin().finishPurge(TABLE, progress -> {});
     scenario.simulation.runUntil(early::isDone);
 
