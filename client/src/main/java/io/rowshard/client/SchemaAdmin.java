@@ -41,7 +41,7 @@ public final class SchemaAdmin {
   /**
    * Replaces the schema, and atomically the time to live unless {@code timeToLive} is null. Servers
    * then refuse a mutation for an earlier {@linkplain Mutation#setTableVersion version} if it
-   * changes a column that starts with one of {@code fencedPrefixes}.
+   * changes or tests a column that starts with one of {@code fencedPrefixes}.
    */
   public void replaceSchema(
       TableState expected,

@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Result;
@@ -109,9 +110,10 @@ final class ActionBatch {
       Write write = prepareWrite(action);
       if (action instanceof Mutation mutation
           && JanusGraphWrites.isGraphTable(
-              call.checkAccess(mutation.getFamilyCellMap().keySet()))) {
-        JanusGraphWrites.checkLimits(write.converted());
-        return () -> startGraphWrite(write);
+              call.checkAccess(Mutations.listFamilies(List.of(mutation))))) {
+        return action instanceof Delete delete
+            ? prepareGraphDelete(delete)
+            : prepareGraphWrite(write);
       }
       return () -> startWrite(write);
     }
@@ -158,9 +160,25 @@ final class ActionBatch {
     }
   }
 
+  private Supplier<CompletableFuture<Outcome>> prepareGraphDelete(Delete delete)
+      throws IOException {
+    Optional<Row> remainder = JanusGraphWrites.removeOversizedCells(delete);
+    return remainder.isPresent()
+        ? prepareGraphWrite(prepareWrite(remainder.get()))
+        : () -> completedFuture(new Outcome(true, Result.create(List.of())));
+  }
+
+  private Supplier<CompletableFuture<Outcome>> prepareGraphWrite(Write write) {
+    JanusGraphWrites.checkLimits(write.converted());
+    return () -> startGraphWrite(write);
+  }
+
+  private static List<Mutation> listMutations(Row action) {
+    return action instanceof RowMutations row ? row.getMutations() : List.of((Mutation) action);
+  }
+
   private Write prepareWrite(Row action) throws IOException {
-    List<Mutation> mutations =
-        action instanceof RowMutations row ? row.getMutations() : List.of((Mutation) action);
+    List<Mutation> mutations = listMutations(action);
     return new Write(
         Mutations.convert(mutations, /* needsResult= */ true, call),
         Mutations.listResultColumns(mutations));
@@ -169,14 +187,18 @@ final class ActionBatch {
   private Supplier<CompletableFuture<Outcome>> prepareConditionalWrite(ConditionalWrite conditional)
       throws IOException {
     Write write = prepareWrite(conditional.action());
+    // Servers also fence the condition's column, so one schema must permit it and the write.
+    List<byte[]> families = Mutations.listFamilies(listMutations(conditional.action()));
     if (conditional.check() instanceof ColumnCheck check) {
-      call.checkAccess(List.of(check.family()));
+      families.add(check.family());
+      write.converted().setTableVersion(call.findPermittingSchema(families).tableVersion());
       write.converted().condition(check.toCondition());
       return () -> startWrite(write);
     }
+    var versioned = call.findPermittingSchema(families, /* accessesAllFamilies= */ true);
+    write.converted().setTableVersion(versioned.tableVersion());
     var filter =
-        new FilterCondition(
-            ((FilterCheck) conditional.check()).filter(), call.checkAccess(List.of()));
+        new FilterCondition(((FilterCheck) conditional.check()).filter(), versioned.schema());
     return () ->
         sequenceWrite(write, RowSequencer.Mode.READING, () -> startWriteIfAccepted(write, filter));
   }

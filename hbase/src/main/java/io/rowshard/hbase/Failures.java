@@ -11,14 +11,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HBaseIOException;
 import org.apache.hadoop.hbase.TableExistsException;
+import org.apache.hadoop.hbase.TableNotEnabledException;
 import org.apache.hadoop.hbase.TableNotFoundException;
+import org.apache.hadoop.hbase.regionserver.NoSuchColumnFamilyException;
 import org.apache.hadoop.hbase.security.AccessDeniedException;
 
 /** Converts Rowshard's unchecked exceptions to HBase's. The original is always the cause. */
 final class Failures {
+  // The suffixes of the messages of a server's WriteFences.
+  private static final Pattern TABLE_FENCE_DENIAL = Pattern.compile("' has been disabled$");
+  private static final Pattern COLUMN_FENCE_DENIAL =
+      Pattern.compile("' have been deleted from the schema of table '[^']+'$");
+
   private Failures() {}
 
   static <T> T call(Supplier<T> operation) throws IOException {
@@ -86,10 +94,20 @@ final class Failures {
       case TABLE_NOT_FOUND -> new TableNotFoundException(message);
       case TABLE_EXISTS -> new TableExistsException(message);
       case PERMISSION_DENIED -> new AccessDeniedException(message);
+      case REFUSED -> convertRefusal(String.valueOf(message));
       case INTERRUPTED -> new InterruptedIOException(message);
       case INVALID_ARGUMENT, CLIENT_CLOSED, UNSUPPORTED, INCOMPATIBLE_CLUSTER, INTERNAL ->
           new DoNotRetryIOException(message);
       default -> new HBaseIOException(message);
     };
+  }
+
+  private static IOException convertRefusal(String message) {
+    if (TABLE_FENCE_DENIAL.matcher(message).find()) {
+      return new TableNotEnabledException(message);
+    }
+    return COLUMN_FENCE_DENIAL.matcher(message).find()
+        ? new NoSuchColumnFamilyException(message)
+        : new HBaseIOException(message);
   }
 }

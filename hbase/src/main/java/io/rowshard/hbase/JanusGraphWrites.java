@@ -9,9 +9,13 @@ import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowMutations;
 import io.rowshard.protocol.Limits;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.util.Bytes;
 
@@ -47,6 +51,28 @@ final class JanusGraphWrites {
             .filter(name -> name.length() == 1)
             .collect(toImmutableSet())
             .equals(SHORT_FAMILIES);
+  }
+
+  /**
+   * Returns {@code delete} without the cells whose row key or column is too long to exist, or
+   * nothing if it has no others. JanusGraph also deletes the index entry of a value that predates
+   * the index.
+   */
+  static Optional<Row> removeOversizedCells(org.apache.hadoop.hbase.client.Delete delete)
+      throws IOException {
+    if (delete.getRow().length > Limits.MAX_ROW_KEY_BYTES) {
+      return Optional.empty();
+    }
+    List<Cell> cells = Mutations.getCells(delete);
+    if (!cells.removeIf(cell -> Cells.toColumn(cell).length > Limits.MAX_COLUMN_NAME_BYTES)) {
+      return Optional.of(delete);
+    }
+    var remainder = new org.apache.hadoop.hbase.client.Delete(delete.getRow());
+    for (Cell cell : cells) {
+      remainder.add(cell);
+    }
+    // A delete without cells would delete the whole row.
+    return cells.isEmpty() ? Optional.empty() : Optional.of(remainder);
   }
 
   /**

@@ -41,9 +41,7 @@ final class Mutations {
   static io.rowshard.client.Mutation convert(
       List<? extends Mutation> mutations, boolean needsResult, TableCall call) throws IOException {
     var converted = convertSteps(mutations, needsResult, call);
-    List<byte[]> families = new ArrayList<>();
-    mutations.forEach(mutation -> families.addAll(mutation.getFamilyCellMap().keySet()));
-    converted.setTableVersion(call.findPermittingSchema(families).tableVersion());
+    converted.setTableVersion(call.findPermittingSchema(listFamilies(mutations)).tableVersion());
     return converted;
   }
 
@@ -56,7 +54,7 @@ final class Mutations {
     for (Mutation mutation : mutations) {
       List<Cell> cells = getCells(mutation);
       rejectUnsupported(mutation, cells);
-      Schema schema = call.checkAccess(mutation.getFamilyCellMap().keySet());
+      Schema schema = call.checkAccess(listFamilies(List.of(mutation)));
       if (mutation instanceof Delete delete) {
         steps.addAll(convertDelete(table, rowKey, delete, cells, schema));
       } else if (mutation instanceof Put) {
@@ -149,7 +147,7 @@ final class Mutations {
     Set<Bytes> families = new HashSet<>();
     for (Mutation mutation : mutations) {
       if (isReadModifyWrite(mutation)) {
-        mutation.getFamilyCellMap().keySet().forEach(family -> families.add(new Bytes(family)));
+        listFamilies(List.of(mutation)).forEach(family -> families.add(new Bytes(family)));
         for (Cell cell : getCells(mutation)) {
           Unsupported.rejectIf(!columns.add(new Bytes(Cells.toColumn(cell))), feature);
         }
@@ -269,6 +267,23 @@ final class Mutations {
   private static boolean isFamilyDelete(Cell cell) {
     return cell.getType() == Cell.Type.DeleteFamily
         || cell.getType() == Cell.Type.DeleteFamilyVersion;
+  }
+
+  /**
+   * Returns the families of the cells of {@code mutations}, possibly repeated. A key of {@link
+   * Mutation#getFamilyCellMap} can be a cell's whole backing array instead of its family.
+   */
+  static List<byte[]> listFamilies(List<? extends Mutation> mutations) {
+    List<byte[]> families = new ArrayList<>();
+    for (Mutation mutation : mutations) {
+      for (Cell cell : getCells(mutation)) {
+        if (families.isEmpty()
+            || !CellUtil.matchingFamily(cell, families.get(families.size() - 1))) {
+          families.add(CellUtil.cloneFamily(cell));
+        }
+      }
+    }
+    return families;
   }
 
   static List<Cell> getCells(Mutation mutation) {

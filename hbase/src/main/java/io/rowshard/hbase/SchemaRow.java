@@ -46,24 +46,23 @@ record SchemaRow(String name, Optional<Row> row) {
 
   /**
    * Returns the schema of {@code table}, whose origin has this row's name. A restored table has its
-   * origin's descriptor. If {@code originTableId} is 0, for unknown, it has its own or the latest.
+   * origin's schema. If {@code originTableId} is 0, for unknown, it has its own or the latest
+   * descriptor. It also has the latest if it keeps its name and this row lacks its origin, which
+   * can be in another cluster.
    */
   Schema decodeSchema(TableName table, int tableId, int originTableId) {
+    boolean hasOriginName = table.getNameAsString().equals(name);
     // A table restored in another cluster can have the ID of an unrelated one in this row.
-    boolean mayHaveOwnFields =
-        originTableId == tableId || (originTableId == 0 && table.getNameAsString().equals(name));
+    int sourceId = originTableId == 0 && hasOriginName ? tableId : originTableId;
     Optional<byte[]> descriptor =
-        mayHaveOwnFields ? getField(DESCRIPTOR_FIELD, tableId) : Optional.empty();
+        sourceId == 0 ? Optional.empty() : getField(DESCRIPTOR_FIELD, sourceId);
+    if (originTableId == 0 || (hasOriginName && originTableId != tableId)) {
+      descriptor = descriptor.or(() -> getField(DESCRIPTOR_FIELD, getLatestTableId()));
+    }
     return new Schema(
         table,
-        descriptor
-            .or(
-                () ->
-                    getField(
-                        DESCRIPTOR_FIELD, originTableId == 0 ? getLatestTableId() : originTableId))
-            .map(encoded -> Descriptors.parseDescriptor(table, encoded))
-            .orElse(null),
-        mayHaveOwnFields && getField(DISABLED_FIELD, tableId).map(Bytes::toBoolean).orElse(false));
+        descriptor.map(encoded -> Descriptors.parseDescriptor(table, encoded)).orElse(null),
+        sourceId != 0 && getField(DISABLED_FIELD, sourceId).map(Bytes::toBoolean).orElse(false));
   }
 
   private Optional<byte[]> getField(String field, int tableId) {

@@ -56,11 +56,17 @@ final class TableCall {
 
   /** Like {@link #checkAccess}, with the table's version. */
   VersionedSchema findPermittingSchema(Collection<byte[]> families) throws IOException {
+    return findPermittingSchema(families, /* accessesAllFamilies= */ families.isEmpty());
+  }
+
+  /** If {@code accessesAllFamilies} is true, a pending deletion in the result is never stale. */
+  VersionedSchema findPermittingSchema(Collection<byte[]> families, boolean accessesAllFamilies)
+      throws IOException {
     if (cachedSchema == null) {
       cachedSchema = applySchemaDeadline(context.schemas().getCachedSchema(context.name()));
     }
     VersionedSchema versioned = Failures.await(cachedSchema);
-    if (families.isEmpty() && versioned.schema().hasPendingDeletion()) {
+    if (accessesAllFamilies && versioned.schema().hasPendingDeletion()) {
       versioned = getCurrentSchema();
     }
     try {

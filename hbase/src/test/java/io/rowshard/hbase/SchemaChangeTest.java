@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.rowshard.cli.LocalCluster;
 import io.rowshard.client.ClientConfig;
+import io.rowshard.client.Condition;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.Permission;
 import io.rowshard.client.RowshardClient;
@@ -24,13 +25,16 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.CompareOperator;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.InvalidFamilyOperationException;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.TableNotEnabledException;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutatorParams;
+import org.apache.hadoop.hbase.client.CheckAndMutate;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
@@ -47,6 +51,7 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.filter.ColumnPrefixFilter;
 import org.apache.hadoop.hbase.filter.FirstKeyOnlyFilter;
+import org.apache.hadoop.hbase.filter.SingleColumnValueFilter;
 import org.apache.hadoop.hbase.regionserver.NoSuchColumnFamilyException;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.assertj.core.api.Assertions;
@@ -55,6 +60,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Schema changes that fail, are interrupted or run concurrently, and schemas after a restore. */
 final class SchemaChangeTest {
@@ -193,6 +199,7 @@ final class SchemaChangeTest {
 
       assertThat(catchFlushFailures(mutator))
           .hasSize(40)
+          .hasOnlyElementsOfType(NoSuchColumnFamilyException.class)
           .allSatisfy(cause -> assertThat(cause).hasMessageContaining("prefix 'f:'"));
     }
     assertThat(readRow(name).getValue(OTHER_FAMILY, counter)).isEqualTo(Bytes.toBytes(20L));
@@ -209,7 +216,9 @@ final class SchemaChangeTest {
       late.mutate(new Put(KEY).addColumn(FAMILY, FAMILY, KEY));
 
       admin.disableTable(name);
-      assertThat(catchFlushFailures(early).get(0)).hasMessageContaining("has been disabled");
+      assertThat(catchFlushFailures(early).get(0))
+          .isInstanceOf(TableNotEnabledException.class)
+          .hasMessageContaining("has been disabled");
       client.write(new io.rowshard.client.Put("disabled", KEY).add("f:native", KEY)).join();
       admin.enableTable(name);
     }
@@ -336,6 +345,111 @@ final class SchemaChangeTest {
 
     TableName copy = TableName.valueOf("chain_copy");
     assertThat(admin.getDescriptor(copy)).isEqualTo(createDescriptor(copy, FAMILY));
+  }
+
+  @Test
+  void version2TableOfAnotherClusterTakesTheLatestDescriptorOfItsName() throws IOException {
+    TableName name = TableName.valueOf("foreign");
+    createVersion2Table(name, FAMILY);
+    var row = new SchemaRow("foreign", client.get(SchemaRow.TABLE, name.getName()));
+
+    assertThat(row.decodeSchema(name, 1_000_000, 2_000_000).descriptor())
+        .isEqualTo(createDescriptor(name, FAMILY));
+    assertThat(row.decodeSchema(name, 1_000_000, 1_000_000).descriptor())
+        .as("of a table that was not restored")
+        .isNull();
+  }
+
+  @Test
+  void disabledVersion2TableIsRestoredAsDisabled() throws IOException {
+    TableName name = TableName.valueOf("inactive");
+    createVersion2Table(name, FAMILY);
+    schemas.saveRow(
+        new io.rowshard.client.Put(SchemaRow.TABLE, name.getName())
+            .add("disabled@" + schemas.loadTable(name).getTableId(), Bytes.toBytes(true)));
+
+    client.admin().createSnapshot("inactive", List.of("inactive"));
+    client.admin().restoreSnapshot("inactive", "inactive", "inactive_copy");
+
+    assertThat(admin.isTableDisabled(TableName.valueOf("inactive_copy"))).isTrue();
+  }
+
+  @Test
+  void pendingWriteFailsIfTheFamilyOfItsConditionIsDeleted() throws IOException {
+    TableName name = createTable("condition", FAMILY, OTHER_FAMILY);
+    var put = new io.rowshard.client.Put("condition", KEY).add("f1:new", KEY);
+    put.condition(Condition.isAbsent(Cells.toColumn(FAMILY, KEY)));
+    put.setTableVersion(schemas.loadTable(name).state().version());
+
+    admin.deleteColumnFamily(name, FAMILY);
+
+    try (RowshardClient writer = RowshardClient.connect(cluster.getBootstrapServers())) {
+      assertThatThrownBy(writer.write(put)::join).hasMessageContaining("prefix 'f:'");
+      assertThatThrownBy(writer::flush).isInstanceOf(FlushException.class);
+    }
+    assertThat(readRow(name).size()).isEqualTo(1);
+  }
+
+  @Test
+  void conditionsMayTestAFamilyWhoseDeletionIsPendingInTheCachedSchema() throws IOException {
+    TableName name = createTable("condition_added", FAMILY, OTHER_FAMILY);
+    FamilyDeletion deletion = commitDeletion(name);
+    try (Connection stale = openConnection()) {
+      Table table = stale.getTable(name);
+      Put put = createPut(OTHER_FAMILY);
+      table.put(put);
+      deletion.completeDeletion();
+      admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of(FAMILY));
+      connection.getTable(name).put(createPut(FAMILY));
+
+      var filter = new SingleColumnValueFilter(FAMILY, KEY, CompareOperator.EQUAL, KEY);
+      assertThat(
+              table.checkAndMutate(
+                  List.of(
+                      CheckAndMutate.newBuilder(KEY).ifEquals(FAMILY, KEY, KEY).build(put),
+                      CheckAndMutate.newBuilder(KEY).ifMatches(filter).build(put))))
+          .extracting(result -> result.isSuccess())
+          .containsExactly(true, true);
+    }
+  }
+
+  @Test
+  void bufferedRowDoesNotReachADeletedFamilyAfterATruncation() throws IOException {
+    TableName name = createTable("buffered_truncated", FAMILY, OTHER_FAMILY);
+    try (Connection lingering = openLingeringConnection();
+        BufferedMutator mutator = lingering.getBufferedMutator(name)) {
+      mutator.mutate(List.of(createPut(FAMILY), createPut(OTHER_FAMILY)));
+      admin.deleteColumnFamily(name, FAMILY);
+      admin.disableTable(name);
+      admin.truncateTable(name, true);
+
+      assertThat(catchFlushFailures(mutator))
+          .singleElement()
+          .isInstanceOf(NoSuchColumnFamilyException.class);
+    }
+    assertThat(readRow(name).getNoVersionMap().keySet()).containsExactly(OTHER_FAMILY);
+
+    admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of(FAMILY));
+    connection.getTable(name).put(createPut(FAMILY));
+    assertThat(readRow(name).size()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a created table has no fence for the families of a dropped table of its name",
+      withExceptions = AssertionError.class)
+  void bufferedRowDoesNotReachATableThatIsCreatedAgainWithoutItsFamily() throws IOException {
+    TableName name = createTable("buffered_created", FAMILY);
+    try (Connection lingering = openLingeringConnection();
+        BufferedMutator mutator =
+            lingering.getBufferedMutator(
+                new BufferedMutatorParams(name).listener((failure, source) -> {}))) {
+      mutator.mutate(createPut(FAMILY));
+      admin.disableTable(name);
+      admin.deleteTable(name);
+      admin.createTable(createDescriptor(name, OTHER_FAMILY));
+    }
+    assertThat(readRow(name).isEmpty()).isTrue();
   }
 
   @Test

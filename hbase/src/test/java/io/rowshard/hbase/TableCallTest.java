@@ -26,6 +26,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.connector.hbase.sink.FakeSinkListener;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CellBuilderFactory;
+import org.apache.hadoop.hbase.CellBuilderType;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.CompareOperator;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
@@ -51,6 +54,7 @@ import org.apache.hadoop.hbase.client.PublicConnectionRegistry;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
 import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.client.Scan;
@@ -400,6 +404,34 @@ final class TableCallTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A row's delete and repeated cells must fit the 65,536 columns of one mutation",
+      withExceptions = RetriesExhaustedWithDetailsException.class)
+  void syncTableReplacesTheNewerCellsOfAWideRow() throws IOException {
+    Table table = createTable(family -> family);
+    Put target = new Put(KEY);
+    Put source = new Put(KEY);
+    Delete delete = new Delete(KEY);
+    for (int index = 0; index < 40_000; index++) {
+      target.addColumn(FAMILY, toBytes(index), 3_000, QUALIFIER);
+      source.addColumn(FAMILY, toBytes(index), 2_000, KEY);
+      delete.addColumn(FAMILY, toBytes(index), 3_000);
+    }
+    table.put(target);
+    Configuration configuration = createConfiguration();
+    configuration.set("sync.table.target.table.name", table.getName().getNameAsString());
+
+    try (Connection job = ConnectionFactory.createConnection(configuration);
+        BufferedMutator mutator = job.getBufferedMutator(table.getName())) {
+      mutator.mutate(List.of(source, delete));
+    }
+
+    assertThat(table.get(new Get(KEY)).getFamilyMap(FAMILY).values())
+        .hasSize(40_000)
+        .containsOnly(KEY);
+  }
+
+  @Test
   void bootstrapServersMayHaveTheBracketsOfAList() throws IOException {
     TableName name = createTable(family -> family).getName();
     Configuration configuration = createConfiguration();
@@ -412,6 +444,40 @@ final class TableCallTest {
   }
 
   @Test
+  void graphDeleteSkipsOnlyTheNamesThatCannotExist() throws Exception {
+    Table table = createGraphTable();
+    table.put(new Put(KEY).addColumn(FAMILY, QUALIFIER, 1, KEY).addColumn(FAMILY, KEY, 1, KEY));
+    byte[] oversized = new byte[5_000];
+
+    table.batch(
+        List.of(
+            new Delete(oversized).addColumns(FAMILY, QUALIFIER, 2),
+            new Delete(KEY).addColumns(FAMILY, oversized, 2),
+            new Delete(KEY).addColumns(FAMILY, oversized, 2).addColumns(FAMILY, QUALIFIER, 2)),
+        new Object[3]);
+
+    assertThat(table.get(new Get(KEY)).getFamilyMap(FAMILY).keySet()).containsExactly(KEY);
+  }
+
+  @Test
+  void putAcceptsACellWhoseFamilyIsASliceOfAnArray() throws IOException {
+    Table table = createTable(family -> family);
+    Cell cell =
+        CellBuilderFactory.create(CellBuilderType.SHALLOW_COPY)
+            .setRow(KEY)
+            .setFamily(Bytes.add(KEY, FAMILY), KEY.length, FAMILY.length)
+            .setQualifier(QUALIFIER)
+            .setTimestamp(1)
+            .setType(Cell.Type.Put)
+            .setValue(KEY)
+            .build();
+
+    table.put(new Put(KEY).add(cell));
+
+    assertThat(table.get(new Get(KEY)).getValue(FAMILY, QUALIFIER)).isEqualTo(KEY);
+  }
+
+  @Test
   void graphBatchWithAnOversizedNameWritesNothing() throws IOException {
     Table table = createGraphTable();
     Put valid = new Put(KEY).addColumn(FAMILY, QUALIFIER, 1, KEY);
@@ -419,8 +485,7 @@ final class TableCallTest {
     for (Row oversized :
         List.of(
             new Put(QUALIFIER).addColumn(FAMILY, new byte[1_100], 1, KEY),
-            new Put(new byte[5_000]).addColumn(FAMILY, QUALIFIER, 1, KEY),
-            new Delete(QUALIFIER).addColumns(FAMILY, new byte[1_100], 1))) {
+            new Put(new byte[5_000]).addColumn(FAMILY, QUALIFIER, 1, KEY))) {
       assertThatThrownBy(() -> table.batch(List.of(valid, oversized), new Object[2]))
           .hasMessageContaining("exceeds the limit");
       assertThat(table.exists(new Get(KEY))).isFalse();

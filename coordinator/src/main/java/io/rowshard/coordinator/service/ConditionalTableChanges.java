@@ -109,6 +109,7 @@ final class ConditionalTableChanges {
             .setName(table.getInfo().getName())
             .setOptions(table.getInfo().getOptions())
             .setSchema(TableCommands.validateSchema(change.getSchema()))
+            .addAllColumnFences(table.getInfo().getColumnFencesList())
             .setUnpublished(true);
     List<ByteString> splitKeys = change.getPreservesSplits() ? listSplitKeys(table) : List.of();
     tables.dropTable(table);

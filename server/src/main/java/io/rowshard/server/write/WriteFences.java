@@ -5,10 +5,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.client.CellCursor;
+import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.ColumnFence;
 import io.rowshard.protocol.proto.TableInfo;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the mutations that a client validated for a version of the table that is now fenced. */
@@ -27,7 +29,7 @@ final class WriteFences {
         break;
       }
       byte[] prefix = fence.getColumnPrefix().toByteArray();
-      if (changesColumnWithPrefix(mutation, Unpooled.wrappedBuffer(prefix))) {
+      if (accessesColumnWithPrefix(mutation, Unpooled.wrappedBuffer(prefix))) {
         return "the columns with prefix '%s' have been deleted from the schema of table '%s'"
             .formatted(Keys.escapeBytes(prefix), table.getName());
       }
@@ -35,10 +37,13 @@ final class WriteFences {
     return null;
   }
 
-  private static boolean changesColumnWithPrefix(MutationView mutation, ByteBuf prefix) {
+  private static boolean accessesColumnWithPrefix(MutationView mutation, ByteBuf prefix) {
     if (mutation.getType() == MutationType.COMPOUND) {
-      return mutation.getCompound().steps().stream()
-          .map(step -> Unpooled.wrappedBuffer(step.column()))
+      CompoundMutation compound = mutation.getCompound();
+      return Stream.concat(
+              Stream.ofNullable(compound.check()).map(CompoundMutation.Check::column),
+              compound.steps().stream().map(CompoundMutation.Step::column))
+          .map(Unpooled::wrappedBuffer)
           .anyMatch(column -> hasPrefix(column, 0, column.readableBytes(), prefix));
     }
     for (CellCursor cells = mutation.openCells(); cells.next(); ) {
