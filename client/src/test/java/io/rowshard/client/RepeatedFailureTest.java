@@ -11,10 +11,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.protocol.client.WriteOutcome;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -191,6 +193,44 @@ final class RepeatedFailureTest {
     }
 
     test.await(client.flush());
+    assertThat(test.getCounter("a")).isOne();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listWritesThatKeepTheCounter")
+  void duplicateFollowsAWriteThatKeepsTheCounter(Mutation write) {
+    Mutation copy = listFailureTwice(createIncrement("a").add("today", 1));
+    test.await(client.write(copy));
+
+    var unused = client.write(write);
+    var duplicate = client.write(copy);
+
+    assertThat(duplicate).isCompletedWithValueMatching(WriteResult::isDuplicate);
+  }
+
+  private static List<Mutation> listWritesThatKeepTheCounter() {
+    byte[] zero = new byte[Long.BYTES];
+    return List.of(
+        new Delete("t", encode("a")).addRange(encode("event:0"), encode("event:5")),
+        new Delete("t", encode("a")).maxTimestamp(1),
+        new Put("t", encode("a"))
+            .add("n", zero)
+            .add("today", zero)
+            .condition(Condition.isAbsent("n")),
+        new Put("t", encode("a")).add("today", zero));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a mutation is sent or suppressed as a whole",
+      withExceptions = AssertionError.class)
+  void incrementAfterAResetOfOneOfItsColumnsAppliesToThatColumn() {
+    Mutation copy = listFailureTwice(createIncrement("a").add("total", 1));
+    test.await(client.write(copy));
+
+    test.await(client.write(new Put("t", encode("a")).add("n", new byte[Long.BYTES])));
+    test.await(client.write(copy));
+
     assertThat(test.getCounter("a")).isOne();
   }
 

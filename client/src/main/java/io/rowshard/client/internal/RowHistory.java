@@ -1,27 +1,29 @@
 package io.rowshard.client.internal;
 
-import com.google.protobuf.ByteString;
 import io.rowshard.client.Append;
 import io.rowshard.client.Delete;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
+import io.rowshard.client.Put;
 import io.rowshard.client.RowMutations;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** When a client last put or deleted the columns of a row that its repetitions accumulate in. */
 final class RowHistory {
-  /** The latest put or delete of a column, or of unnamed columns. */
+  /** The latest put or delete of a column. */
   static final class Overwrite {
     private long sequence;
   }
 
-  private final Overwrite unnamedColumns = new Overwrite();
-  private final Map<ByteString, Overwrite> overwritesByColumn = new HashMap<>();
+  private final NavigableMap<byte[], Overwrite> overwritesByColumn =
+      new TreeMap<>(Arrays::compareUnsigned);
 
   /** Returns whether {@code mutation} increments or appends. */
   static boolean isAccumulation(Mutation mutation) {
@@ -33,19 +35,36 @@ final class RowHistory {
     streamSteps(accumulation)
         .filter(RowHistory::isAccumulation)
         .flatMap(RowHistory::streamColumns)
-        .forEach(column -> overwritesByColumn.putIfAbsent(column, new Overwrite()));
+        .forEach(column -> overwritesByColumn.putIfAbsent(column.clone(), new Overwrite()));
   }
 
   /** Returns the argument of {@link #recordWrite} for {@code mutation}. */
   List<Overwrite> findOverwrites(Mutation mutation) {
     return streamSteps(mutation)
-        .filter(step -> !isAccumulation(step))
-        .flatMap(
-            step ->
-                deletesUnnamedColumns(step)
-                    ? Stream.of(unnamedColumns)
-                    : streamTrackedColumns(step))
+        .filter(step -> mutation.getCondition() == null)
+        .flatMap(this::streamOverwrites)
         .toList();
+  }
+
+  /** Omits steps with timestamps, which may have no effect. */
+  private Stream<Overwrite> streamOverwrites(Mutation step) {
+    if (step instanceof Delete delete && delete.getTimestamp() == Mutation.NO_TIMESTAMP) {
+      return delete.getColumnCount() == 0 && delete.getRanges().isEmpty()
+          ? overwritesByColumn.values().stream()
+          : Stream.concat(
+              streamTrackedColumns(delete), delete.getRanges().stream().flatMap(this::streamRange));
+    }
+    return step instanceof Put put && !put.hasTimestamps()
+        ? streamTrackedColumns(put)
+        : Stream.empty();
+  }
+
+  private Stream<Overwrite> streamRange(Delete.ColumnRange range) {
+    return overwritesByColumn.tailMap(range.start(), true).entrySet().stream()
+        .takeWhile(
+            entry ->
+                range.end().length == 0 || Arrays.compareUnsigned(entry.getKey(), range.end()) < 0)
+        .map(Map.Entry::getValue);
   }
 
   /** Allocates nothing, because the write is already buffered. */
@@ -56,20 +75,14 @@ final class RowHistory {
   }
 
   boolean isOverwrittenAfter(long sequence, Mutation accumulation) {
-    return unnamedColumns.sequence > sequence
-        || streamSteps(accumulation)
-            .filter(RowHistory::isAccumulation)
-            .flatMap(this::streamTrackedColumns)
-            .anyMatch(overwrite -> overwrite.sequence > sequence);
+    return streamSteps(accumulation)
+        .filter(RowHistory::isAccumulation)
+        .flatMap(this::streamTrackedColumns)
+        .allMatch(overwrite -> overwrite.sequence > sequence);
   }
 
   private Stream<Overwrite> streamTrackedColumns(Mutation step) {
     return streamColumns(step).map(overwritesByColumn::get).filter(Objects::nonNull);
-  }
-
-  private static boolean deletesUnnamedColumns(Mutation step) {
-    return step instanceof Delete delete
-        && (delete.getColumnCount() == 0 || !delete.getRanges().isEmpty());
   }
 
   private static Stream<Mutation> streamSteps(Mutation mutation) {
@@ -78,8 +91,7 @@ final class RowHistory {
         : Stream.of(mutation);
   }
 
-  private static Stream<ByteString> streamColumns(Mutation step) {
-    return IntStream.range(0, step.getColumnCount())
-        .mapToObj(index -> ByteString.copyFrom(step.getColumn(index)));
+  private static Stream<byte[]> streamColumns(Mutation step) {
+    return IntStream.range(0, step.getColumnCount()).mapToObj(step::getColumn);
   }
 }
