@@ -8,6 +8,9 @@
 
 **Fix.** Any 4 KiB that the client reads renew the deadline, also within a frame.
 
-**Cost.** Very slow readers hold response memory for longer, which delays other large reads.
+**Cost.** Slow readers hold response memory for longer.
+
+**Open.** In a model-run attempt to break this, eight of them made a fast client's gets of 10 MB time out. The fix stays, since without it no slow reader finished. Sending large cells in pages
+was not tried. `slowReadersLeaveMemoryForAFastClientsLargeResponse` is expected to fail.
 
 **Test.** `AdmissionTest.scarceMemoryDisconnectsNoClientThatReadsSlowly`.

@@ -10,6 +10,7 @@ import io.rowshard.simulator.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -302,6 +303,21 @@ class FailureDetectionTest {
     cluster.servers.get(0).health.setLogStallMillis(2000);
     cluster.runForSeconds(1.3);
     assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unreadableRangesStayWhileAllTheirHoldersMayBeStalled(boolean areHoldersStalled) {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster
+        .servers
+        .subList(2, 6)
+        .forEach(server -> server.health.setLogStallMillis(areHoldersStalled ? 10_000 : 0));
+    LongStream.rangeClosed(1, 60).forEach(cluster.servers.get(0).health::addUnreadableRangeIds);
+
+    cluster.runForSeconds(20);
+
+    assertThat(cluster.getCount("moves") == 0).isEqualTo(areHoldersStalled);
   }
 
   @Test

@@ -28,6 +28,10 @@ public record ServerHealth(
         && nowNanos >= getQuarantineIfRegistered(nowNanos).endNanos();
   }
 
+  public boolean isStalled() {
+    return condition == Condition.STALLED;
+  }
+
   public boolean isInOutage() {
     return condition == Condition.IN_OUTAGE;
   }

@@ -110,9 +110,16 @@ public final class OpenFailurePolicy {
     if (config.evictionEnabled()
         && !(range.request instanceof Range.Move)
         && nowNanos - failures.firstFailureNanos >= timeoutNanos
-        && isMoveAllowed(nowNanos)) {
+        && isMoveAllowed(nowNanos)
+        && !(range.isOpen() && mayAllHoldersBeStalled())) {
       moveRange(range, failures);
     }
+  }
+
+  /** No new owner could then open the range, which still saves puts where it is. */
+  private boolean mayAllHoldersBeStalled() {
+    return metadata.getServers().stream().filter(server -> server.health.isStalled()).count()
+        >= Server.MIN_MACHINE_COUNT;
   }
 
   private boolean isMoveAllowed(long nowNanos) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AdmissionTest {
   private static final int LARGE_BYTES = 1 << 20;
@@ -93,6 +94,20 @@ final class AdmissionTest {
 
     simulation.runFor(Duration.ofNanos(2 * ClientAccount.READ_TIMEOUT_NANOS));
     assertThat(peers).allMatch(FakePeer::isClosed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A response holds its memory until it is read",
+      withExceptions = AssertionError.class)
+  void slowReadersLeaveMemoryForAFastClientsLargeResponse() {
+    List<FakePeer> peers = fillResponseMemory();
+    for (int second = 0; second < 30; second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      peers.forEach(peer -> peer.readResponse(ClientAccount.MIN_TRACKED_BYTES / 4));
+    }
+
+    assertThat(trySendResponse(new FakePeer(), 4 * LARGE_BYTES)).isTrue();
   }
 
   @Test
