@@ -6,10 +6,10 @@
 
 **Cause.** While other reads waited for memory, a read ended 2 s after its page was built, even if the page was still being sent.
 
-**Fix.** The idle time restarts while the response is leaving the server. With only that, 33 gets still failed, presumably because the kernel's send buffer held whole pages. A read that replaces an ended one therefore gets the full idle timeout.
+**Fix.** The idle time restarts while the response is leaving the server. With only that, 33 gets still failed, presumably because the kernel's send buffer held whole pages.
 
-**Open.** Each read can still restart once, and 1 of the 40 gets timed out.
+**Open.** Giving a restarted read the full idle timeout let 39 or 40 gets finish (22c582c1). It was reverted, because `ModelTest` then found a read refused for memory that an idle one held.
 
-**Cost.** A client that vanishes during a restarted read holds its memory for 30 s.
+**Cost.** A slow reader holds its memory for longer.
 
-**Test.** `LargeRowTest.renewedReadKeepsItsMemoryWhileOthersWait` and `restartedReadKeepsItsMemoryWhileOthersWait`. `slowClientNeedsNoRestartWhileOthersWait` is expected to fail.
+**Test.** `LargeRowTest.renewedReadKeepsItsMemoryWhileOthersWait`. `slowClientNeedsNoRestartWhileOthersWait` is expected to fail.

@@ -100,7 +100,6 @@ final class PagedRowRead {
   private int laterPageBytes;
   private EventLoop.@Nullable Timer timer;
   private boolean isCancelled;
-  private boolean isRestarted;
 
   /**
    * Queues a read of {@code versions}, which are newest first.
@@ -226,14 +225,8 @@ final class PagedRowRead {
     timer = loop.schedule(CONTENDED_IDLE_TIMEOUT_NANOS, () -> checkIdleRead(deadlineNanos));
   }
 
-  /** The client has proved slow and not absent, so waiting reads do not end this one early. */
-  void markRestarted() {
-    isRestarted = true;
-  }
-
   private void checkIdleRead(long deadlineNanos) {
-    if ((!isRestarted && queue.getWaitingCount() > 0)
-        || loop.getMonotonicNanos() >= deadlineNanos) {
+    if (queue.getWaitingCount() > 0 || loop.getMonotonicNanos() >= deadlineNanos) {
       end();
     } else {
       reservation.yieldExcessIfDue();

@@ -97,17 +97,6 @@ final class PagedRowReads {
     }
   }
 
-  /**
-   * Records that the read of {@code firstPage} replaces one that has ended, and returns the page.
-   */
-  Page markRestarted(Page firstPage) {
-    OpenRead open = readsById.get(firstPage.readId());
-    if (open != null) {
-      open.read.markRestarted();
-    }
-    return firstPage;
-  }
-
   void cancelAllReads() {
     List.copyOf(readsById.values()).forEach(open -> open.read.cancel());
   }

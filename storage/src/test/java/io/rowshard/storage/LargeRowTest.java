@@ -256,15 +256,6 @@ class LargeRowTest {
   }
 
   @Test
-  void restartedReadKeepsItsMemoryWhileOthersWait() {
-    writeInterleavedRuns(1);
-    long endedReadId = readFirstPage().readId();
-    fixture.store.cancelRead(endedReadId, CALLER);
-
-    assertReadOutlastsWaitingReads(readPage(CALLER, ROW, endedReadId, 1).readId());
-  }
-
-  @Test
   @ExpectedToFail(
       value = "A page in the kernel's send buffer counts as received",
       withExceptions = AssertionError.class)
