@@ -3,8 +3,8 @@ package io.rowshard.server.cluster;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.segment.RecoveryFailures;
 import io.rowshard.segment.SegmentService;
-import io.rowshard.segment.recovery.RecoveryBlockedException;
 import io.rowshard.server.range.Range;
 import java.io.IOException;
 import java.util.List;
@@ -36,8 +36,9 @@ public final class RangeFailures {
   }
 
   private boolean failsEverywhere(Range range, IOException failure) {
-    if (failure instanceof RecoveryBlockedException blocked) {
-      return blocked.getUnreachableServerIds().stream().noneMatch(this::isLive);
+    List<Integer> serverIds = RecoveryFailures.findUnreachableServerIds(failure);
+    if (serverIds != null) {
+      return serverIds.stream().noneMatch(this::isLive);
     }
     return Manifests.listRunFiles(range.getRecord().getManifest()).stream()
         .anyMatch(file -> files.getRunFiles().getRedundancy(file) < 0);
