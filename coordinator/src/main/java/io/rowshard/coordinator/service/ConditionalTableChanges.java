@@ -27,6 +27,9 @@ final class ConditionalTableChanges {
   private static final Logger LOG = LoggerFactory.getLogger(ConditionalTableChanges.class);
   private static final int MAX_COLUMN_FENCE_COUNT = 64;
 
+  /** A repeated restore must not accept a truncated table's successor as the table it created. */
+  private static final long NO_CREATION_TOKEN = 0;
+
   private final Metadata metadata;
   private final Assigner assigner;
   private final TableCommands tables;
@@ -114,8 +117,7 @@ final class ConditionalTableChanges {
     List<ByteString> splitKeys = change.getPreservesSplits() ? listSplitKeys(table) : List.of();
     tables.dropTable(table);
     Table successor =
-        metadata.putTable(
-            info.setTableId(metadata.allocateTableId()), table.record.getCreationToken());
+        metadata.putTable(info.setTableId(metadata.allocateTableId()), NO_CREATION_TOKEN);
     assigner.createRanges(successor, splitKeys);
     unpublishedTables.add(successor);
     LOG.info("Truncated table '{}' to {} empty ranges", info.getName(), successor.ranges.size());

@@ -24,10 +24,12 @@ import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.proto.AdminRequest.ChangeTable;
 import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.proto.BackupManifest;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.runtime.Address;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -227,6 +229,42 @@ class BackupScenarioTest {
     createSnapshot("first");
     assertThatThrownBy(() -> awaitJob(createBackupJob("first")))
         .hasMessageContaining("first.manifest belongs to another snapshot");
+  }
+
+  @Test
+  void repeatedRestoreRefusesATableThatWasTruncated() throws IOException {
+    createSource(3, 1);
+    awaitJob(createBackupJob("first"));
+    startCluster(3);
+    int rangeCount = scenario.cluster.getMetadata().getRanges().size();
+    SimulatedProcess process = scenario.simulation.addMachine("restore").startProcess();
+    CompletableFuture<BackupSummary> restore =
+        new RestoreJob(connect(process), getLocation(), openRepository().readManifest("first"))
+            .start(TRANSFERS_PER_SERVER, TIMEOUT, (completed, total) -> {});
+    // The import has one range, and so has the table that is created from it.
+    scenario.simulation.runUntil(
+        () -> scenario.cluster.getMetadata().getRanges().size() == rangeCount + 2);
+    process.kill();
+    assertThat(restore).isNotDone();
+    AsyncAdmin admin = scenario.getAdmin();
+    TableInfo table =
+        scenario.simulation.await(admin.getClusterStatus()).getTablesList().stream()
+            .filter(info -> info.getName().equals(TABLE) && info.getSnapshotId() == 0)
+            .findAny()
+            .orElseThrow();
+    scenario.simulation.await(
+        admin.changeTableConditionally(
+            ChangeTable.newBuilder()
+                .setName(TABLE)
+                .setExpectedMapVersion(table.getMapVersion())
+                .setTruncateTable(ChangeTable.TruncateTable.getDefaultInstance())
+                .build()));
+
+    assertThatThrownBy(() -> awaitJob(createRestoreJob("first", "")))
+        .hasMessageContaining("table 'billing' already exists");
+    scenario.simulation.await(admin.dropTable(TABLE));
+    awaitJob(createRestoreJob("first", ""));
+    verifyTable(TABLE);
   }
 
   @Test
