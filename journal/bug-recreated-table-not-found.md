@@ -8,4 +8,6 @@
 - **Cost:** `GetMapResponse` has a new field. The age is a lower bound, so the outcome stays `UNKNOWN` if the answering servers learned of the table or
   restarted after the write began, or if the write followed the creation by less than the response's delay. It also does if the write times out during the
   client's lookup of the new routes.
+- **Rejected:** a creation time in the metadata would survive a restart, but comparing it with the write's start needs wall clocks, so a clock error could
+  count twice in a restored table. Repeating the write in a table that was created empty could apply it on both sides of the drop.
 - **Test:** `RecreatedTableScenarioTest`. Its `writeAfterTheCreationIsSavedAfterAllServersRestart` is expected to fail.

@@ -8,16 +8,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.protocol.Limits;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -228,6 +235,47 @@ final class ClientCommandsTest {
     assertThat(run("import", table, corrected, "--counter", "n").output())
         .startsWith("imported 1 rows");
     assertThat(runSuccessfully("scan", table, "--counter", "n")).isEqualTo("a\tn\t1\nb\tn\t15\n");
+  }
+
+  @Test
+  void rejectsFileOfAnEarlierImportIsReportedAsOutdated() throws IOException {
+    Path input = writeFile("outdated.csv", "key,n\na,1\n,2\n");
+    assertFailure(run("import", table, input), 4, "line 3");
+    Files.writeString(input, "key,n\na,1\nb,2\n");
+
+    assertFailure(run("import", table, input), 0, ".rejected.csv is from an earlier import");
+  }
+
+  @Test
+  void importOfASlowPipeStopsAtItsFirstFailure() {
+    // The import reads the first 64 KiB before it writes. All records together fit in its window.
+    Iterator<String> chunks =
+        Stream.concat(
+                Stream.of("key,c\na," + "x".repeat(1 << 17) + "\n"),
+                Collections.nCopies(3_000, "b,1\n").stream())
+            .iterator();
+    InputStream originalInput = System.in;
+    System.setIn(
+        new SequenceInputStream(
+            Iterators.asEnumeration(
+                Iterators.transform(
+                    chunks,
+                    chunk -> {
+                      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+                      return new ByteArrayInputStream(chunk.getBytes(UTF_8));
+                    }))) {
+          @Override
+          public void close() {
+            // The inherited method would consume all chunks.
+          }
+        });
+    try {
+      assertFailure(run("import", "absent", "-", "--format=csv"), 1, "line 2: NOT_APPLIED");
+    } finally {
+      System.setIn(originalInput);
+    }
+
+    assertThat(chunks).hasNext();
   }
 
   @Test

@@ -115,6 +115,21 @@ final class LauncherCacheTest {
   }
 
   @Test
+  void logLinesOfTheJvmStayOutOfACommandsOutput() throws Exception {
+    // The JVM logs a warning for this selection, which matches no tag set.
+    ProcessBuilder builder =
+        new ProcessBuilder(release.resolve("bin/rowshard").toString(), "--version");
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("ROWSHARD_JAVA_OPTIONS", "-Xlog:gc+jni+os+cds:stderr");
+
+    Process process = builder.start();
+
+    assertThat(process.inputReader().lines()).singleElement().asString().startsWith("rowshard");
+    assertThat(process.errorReader().lines()).anyMatch(line -> line.contains("[warning]"));
+    assertThat(process.waitFor()).isZero();
+  }
+
+  @Test
   void memoryAboveTheMachinesIsRefusedBeforeTheHeapIsAllocated() throws Exception {
     assumeTrue(
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()

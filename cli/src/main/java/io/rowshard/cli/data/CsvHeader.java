@@ -98,9 +98,10 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
 
   /**
    * Returns whether {@code record} looks like a different header: that of a concatenated file, or,
-   * if it {@code isFirst}, the real one below a title that contains the key column's name.
+   * if {@code previousRecord} is empty, the real one below a title that contains the key column's
+   * name.
    */
-  boolean isReplacedBy(List<String> record, boolean isFirst) {
+  boolean isReplacedBy(List<String> record, List<String> previousRecord) {
     boolean isExport = hasMetadata(fields);
     if (isExport
         ? !RecordMetadata.isField(record.get(record.size() - 1))
@@ -122,12 +123,26 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
       return false;
     }
     boolean mayFollowTitle =
-        isFirst
-            && !fields.get(keyIndex).isEmpty()
-            && names.stream().allMatch(name -> Doubles.tryParse(name) == null);
+        previousRecord.isEmpty() && !fields.get(keyIndex).isEmpty() && !containsNumber(names);
     return sharedNames.size() > 1
+        || (isAmbiguous(names) && containsNumber(previousRecord))
         || (mayFollowTitle && (nameIndex != keyIndex || names.size() > fields.size()))
         || (nameIndex == keyIndex && !names.get(0).equals(record.get(0)));
+  }
+
+  /** Returns whether {@code record} may be a different header, or text with the same key field. */
+  boolean isAmbiguous(List<String> record) {
+    return keyIndex >= 0
+        && keyIndex < record.size()
+        && record.get(keyIndex).equals(fields.get(keyIndex))
+        && !fields.get(keyIndex).isEmpty()
+        && !hasMetadata(fields)
+        && !record.equals(fields)
+        && !containsNumber(record);
+  }
+
+  private static boolean containsNumber(List<String> record) {
+    return record.stream().anyMatch(value -> Doubles.tryParse(value) != null);
   }
 
   static boolean hasMetadata(List<String> fields) {

@@ -55,7 +55,8 @@ final class CsvRecordReader implements RecordReader {
   private final int metadataIndex;
 
   private boolean warnsOfApostrophes;
-  private boolean isFirstRecord = true;
+  private boolean warnsOfAmbiguousHeaders = true;
+  private List<String> previousRecord = List.of();
 
   CsvRecordReader(
       BufferedReader source, FileOptions options, CsvReadOptions readOptions, PrintWriter warnings)
@@ -106,13 +107,19 @@ final class CsvRecordReader implements RecordReader {
       if (fields == null) {
         return null;
       }
-      if (header.isReplacedBy(fields, isFirstRecord)) {
+      if (header.isReplacedBy(fields, previousRecord)) {
         throw new IOException(
             "line %d may be a header with different columns; import concatenated files separately, delete a title that has the key column's name, or import that record from JSON Lines"
                 .formatted(lineNumber));
       }
+      if (warnsOfAmbiguousHeaders && header.isAmbiguous(fields)) {
+        warnsOfAmbiguousHeaders = false;
+        warnings.println(
+            "warning: line %d may be a header, because its key is the key column's name; it and all later lines are read as records with the columns of line %d (further cases are not listed)"
+                .formatted(lineNumber, header.getLineNumber()));
+      }
       if (!CsvHeader.isBlank(fields)) {
-        isFirstRecord = false;
+        previousRecord = fields;
         return new Line(lineNumber, fields);
       }
     }

@@ -135,6 +135,11 @@ public final class ImportCommand extends FileCommand {
             output.getErrorWriter())) {
       importer.importRecords();
       printWarnings();
+      if (importer.getRejectedCount() == 0 && Files.isRegularFile(rejects)) {
+        output
+            .getErrorWriter()
+            .println("warning: no record was rejected; " + rejects + " is from an earlier import");
+      }
       printSummary(importer, rejects);
       return importer.getRejectedCount() == 0 ? 0 : EXIT_ROWS_REJECTED;
     } finally {

@@ -69,7 +69,8 @@ final class Importer implements Closeable {
       PendingRecord pending = startWrite(record);
       window.add(pending);
       windowBytes += pending.sizeBytes();
-      while (windowBytes > WINDOW_BYTES) {
+      while (windowBytes > WINDOW_BYTES
+          || (!window.isEmpty() && window.element().outcome().isDone())) {
         finishOldest();
       }
     }

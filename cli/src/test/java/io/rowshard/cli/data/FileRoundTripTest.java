@@ -139,7 +139,8 @@ final class FileRoundTripTest {
         "Sorted by,key\n\nkey,fuel\na,1",
         "key,speed,fuel\na,1,2\nweight,key,speed\n3,b,4",
         "key,fuel\na,1\n\ufeffkey,speed\nb,3",
-        "key,fuel,speed\na,1,2\nspeed,key,fuel\n3,b,4"
+        "key,fuel,speed\na,1,2\nspeed,key,fuel\n3,b,4",
+        "key,fuel\na,1\nkey,speed\nb,3"
       })
   void differentSecondHeaderStopsTheImport(String csv) {
     assertThatIOException()
@@ -151,6 +152,19 @@ final class FileRoundTripTest {
   void recordsMayContainNamesOfTheHeader() throws IOException {
     assertThat(readRows(openCsv("key,name,type\nkey,a,b\nid,key,text"))).hasSize(2);
     assertThat(readRows(openCsv("key,kind,name\n1,key,door"))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"key,city\na,Oslo\nkey,driver\nb,none", "Sorted by,key\n\ncity,key\nOslo,a"})
+  void textRecordWithTheKeyColumnsNameIsReportedAsAmbiguous(String csv) throws IOException {
+    StringWriter warnings = new StringWriter();
+
+    readRows(
+        new CsvRecordReader(
+            openText(csv), new FileOptions(), new CsvReadOptions(), new PrintWriter(warnings)));
+
+    assertThat(warnings.toString()).contains("line 3 may be a header");
   }
 
   @Test
