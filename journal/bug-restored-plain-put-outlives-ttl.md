@@ -4,10 +4,13 @@
 
 **Symptom.** Under a time to live of 10 s, a later put was returned at an age of over 20 s.
 
-**Cause.** [The restore's pause](bug-restored-cell-expires-early.md) lowers the cutoff until that has passed the snapshot's highest timestamp. `RedoRecord.beginCell` compensates
-only cells with an explicit timestamp. Others expire late by at most the snapshot's age or that timestamp's lead, whichever is less.
+**Cause.** [The restore's pause](bug-restored-cell-expires-early.md) lowers the cutoff until that has passed the snapshot's highest timestamp. `RedoRecord.beginCell` compensated
+only cells with an explicit timestamp. Others expired late by at most the snapshot's age or that timestamp's lead, whichever is less.
 
-**Open.** Every cell could store an expiry timestamp during the lead. This was not tried: it adds 16 bytes to each cell of a mutation that may be at its size limit, replay could no longer
-raise the cell's timestamp, and `VersionCursor.appendWithBase` drops the field. A mistake there would lose data, whereas this bug loses none.
+**Fix.** During that lead, `RedoRecord.applyTo` gives an expiry timestamp to every value without a timestamp, also of increments and appends. Adding it to the logged record was
+rejected: that may be at its size limit, and a replay could no longer raise the write time. A restore's pause never changes, so a replay computes the same value.
+A write time before the restore counts as the restore's time, or a clock that is behind would save cells that have already expired.
 
-**Test.** `RestoredExpiryScenarioTest.putWithoutATimestampExpiresOnTimeAfterRestoringAFutureTimestamp` is expected to fail.
+**Cost.** 16 bytes for each such cell in memtables and runs, and one more copy of the mutation. Idempotency keys from that period still outlive their retention, which only prolongs deduplication.
+
+**Tests.** `RestoredExpiryScenarioTest.putWithoutATimestampExpiresOnTimeAfterRestoringAFutureTimestamp` and `everyWriteExpiresOnTimeAfterRestoringAFutureTimestamp`.

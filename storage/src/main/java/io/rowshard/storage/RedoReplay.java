@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
@@ -58,6 +59,7 @@ final class RedoReplay {
   private final @Nullable FlushedBases flushedBases;
 
   private final Set<EntryKey> keysWithMissingBases = new LinkedHashSet<>();
+  private final TableInfo table;
   private final long newestRunMillis;
   private int nextIndex;
 
@@ -72,6 +74,7 @@ final class RedoReplay {
     this.memtable = memtable;
     this.redoRecords = redoRecords;
     flushedBases = hasEarlierParts ? new FlushedBases(state, lookupContext) : null;
+    table = state.clock.getTable();
     newestRunMillis = state.findNewestRunMillis();
   }
 
@@ -110,7 +113,7 @@ final class RedoReplay {
         return false;
       }
       record.visitSuffixes(this::addUnguardedBases);
-      record.replayInto(memtable, workspace, newestRunMillis);
+      record.replayInto(memtable, workspace, table, newestRunMillis);
     }
     keysWithMissingBases.forEach(this::findOrphans);
     return true;
@@ -223,8 +226,9 @@ final class RedoReplay {
     ByteBuilder output = new ByteBuilder();
     for (EntryKey key : keysWithOrphans) {
       Slice version = readVersion(key);
-      Version.appendHeader(
-          output.clear(), Version.HAS_CELL_FLAGS, Version.getTimestampMillis(version));
+      int flags =
+          Version.HAS_CELL_FLAGS | (Version.getFlags(version) & Version.HAS_EXPIRY_TIMESTAMPS);
+      Version.appendHeader(output.clear(), flags, Version.getTimestampMillis(version));
       for (VersionCursor cell = new VersionCursor().wrap(version); cell.next(); ) {
         if (cell.hasFlag(Version.CELL_SUFFIX)) {
           cell.appendWithBase(output, getBase(key, cell, cutoffMillis));

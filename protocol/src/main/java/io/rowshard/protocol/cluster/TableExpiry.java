@@ -43,6 +43,16 @@ public final class TableExpiry {
   }
 
   /**
+   * Like {@link #computeExpiryTimestampMillis}, for a cell whose timestamp is its write time. If
+   * {@code writeMillis} is before the restore, the clock is behind, and the lifetime starts there.
+   */
+  public static long computeWriteExpiryTimestampMillis(TableInfo table, long writeMillis) {
+    return Math.min(
+        writeMillis,
+        computeExpiryTimestampMillis(table, computeTableTimeMillis(table, writeMillis)));
+  }
+
+  /**
    * Returns the least timestamp for which {@link #computeExpiryTimestampMillis} is at least {@code
    * rowCutoffMillis}. A put with a lower one has already expired.
    */

@@ -68,9 +68,20 @@ public final class VersionCursor {
 
   /** Appends this cell, a {@link Version#CELL_SUFFIX}, as a whole value after {@code base}. */
   public void appendWithBase(ByteBuilder target, byte[] base) {
-    appendPrefix(target, flagsAndNameLength & Version.CELL_TIMESTAMP, base.length + valueLength)
+    int cellFlags = flagsAndNameLength & (Version.CELL_TIMESTAMP | Version.CELL_EXPIRY_TIMESTAMP);
+    appendPrefix(target, cellFlags, base.length + valueLength)
         .append(base, 0, base.length)
         .append(value);
+  }
+
+  /** Appends this cell. A value without its own timestamp gets {@code defaultExpiryMillis}. */
+  public void appendWithExpiryTimestamp(ByteBuilder target, long defaultExpiryMillis) {
+    int cellFlags = flagsAndNameLength & ~Version.NAME_LENGTH_MASK;
+    if (!hasFlag(Version.CELL_TIMESTAMP | Version.CELL_TOMBSTONE)) {
+      cellFlags |= Version.CELL_TIMESTAMP | Version.CELL_EXPIRY_TIMESTAMP;
+      expiryTimestampMillis = defaultExpiryMillis;
+    }
+    appendPrefix(target, cellFlags, valueLength).append(value);
   }
 
   /** Makes this cell a whole value in the version's array, if it is a suffix. */

@@ -5,6 +5,8 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
+import io.rowshard.client.Append;
+import io.rowshard.client.Condition;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
@@ -20,8 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The time between a snapshot and its restore prolongs the snapshot's cells, and no later put. */
 @ForEachSeed
@@ -200,9 +202,6 @@ final class RestoredExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a cell with an explicit timestamp is exempt from the restore's expiry pause",
-      withExceptions = AssertionError.class)
   void putWithoutATimestampExpiresOnTimeAfterRestoringAFutureTimestamp() {
     scenario.save(createCounterPut(SOURCE, 3600));
     restoreAfterPause(SOURCE, RESTORED);
@@ -210,5 +209,55 @@ final class RestoredExpiryScenarioTest {
 
     runForSeconds(17);
     assertThat(readRow().orElseThrow().getValue("plain")).isNull();
+  }
+
+  /** Where the cells are when they expire. */
+  enum CellLocation {
+    MEMTABLE,
+    REPLAYED_MEMTABLE,
+    FLUSHED_RUN,
+    MERGED_RUN
+  }
+
+  /** The increment hides a restored cell, which is live for another hour and must not return. */
+  @ParameterizedTest
+  @EnumSource
+  void everyWriteExpiresOnTimeAfterRestoringAFutureTimestamp(CellLocation location) {
+    scenario.save(createCounterPut(SOURCE, 3600).add("future", toBytes("a")));
+    restoreAfterPause(SOURCE, RESTORED);
+    scenario.save(new Append(RESTORED, KEY).add("appended", toBytes("a")));
+    runForSeconds(5);
+    long writeMillis = getTimeMillis(0);
+    scenario.save(new Append(RESTORED, KEY).add("appended", toBytes("b")));
+    scenario.save(new Increment(RESTORED, KEY).add("count", 1));
+    scenario.save(new Put(RESTORED, KEY).add("large", new byte[300_000]));
+    scenario.save(
+        new Put(RESTORED, KEY)
+            .add("conditional", toBytes("a"))
+            .condition(Condition.isAbsent("conditional")));
+    if (location == CellLocation.REPLAYED_MEMTABLE) {
+      scenario.cluster.getServers().forEach(Node::kill);
+      scenario.cluster.getServers().forEach(Node::start);
+    } else if (location != CellLocation.MEMTABLE) {
+      simulation.await(scenario.getAdmin().flushTable(RESTORED));
+    }
+    if (location == CellLocation.MERGED_RUN) {
+      simulation.await(scenario.getAdmin().startPurge(RESTORED));
+    }
+
+    simulation.runFor(Duration.ofMillis(writeMillis - getTimeMillis(-14)));
+    Row row = readRow().orElseThrow();
+    assertThat(row.getColumns()).hasSize(5);
+    assertThat(row.getValue("appended")).isEqualTo(toBytes("ab"));
+    assertThat(row.getLong("count")).isEqualTo(6);
+    assertThat(row.getValue("large")).hasSize(300_000);
+    assertThat(row.getTimestamp("large")).isBetween(writeMillis - 1000, writeMillis + 1000);
+
+    runForSeconds(3);
+    assertThat(readRow().orElseThrow().getColumns()).containsExactly(toBytes("future"));
+    simulation.await(scenario.getAdmin().flushTable(RESTORED));
+    assertThat(readRow().orElseThrow().getValue("future")).isEqualTo(toBytes("a"));
+    assertThat(scenario.save(new Increment(RESTORED, KEY).add("count", 1)).getLong("count"))
+        .isOne();
   }
 }
