@@ -41,7 +41,8 @@ final class RangeClock {
   /** Returns the timestamp for a write, which is never already expired. */
   long readMillis() {
     advanceTo(Math.max(clock.getTimestampMillis(), clock.getExpiryTimeMillis()));
-    advanceTo(table.get().getExpiredBeforeMillis());
+    TableInfo info = table.get();
+    advanceTo(Math.max(info.getExpiredBeforeMillis(), TableExpiry.findSnapshotStartMillis(info)));
     return nowMillis;
   }
 

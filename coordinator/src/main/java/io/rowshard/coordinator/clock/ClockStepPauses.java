@@ -3,6 +3,7 @@ package io.rowshard.coordinator.clock;
 import io.rowshard.coordinator.clock.ClockVote.Interval;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.ExpiryPause;
 import io.rowshard.protocol.proto.TableRecord;
@@ -48,7 +49,7 @@ final class ClockStepPauses {
     long startMillis =
         table.getInfo().getExpiryPausesList().stream()
             .mapToLong(ExpiryPause::getEndMillis)
-            .reduce(minStartMillis, Math::max);
+            .reduce(TableExpiry.computeTableTimeMillis(table.getInfo(), minStartMillis), Math::max);
     if (startMillis < endMillis) {
       TableRecord.Builder record = table.record.toBuilder();
       record

@@ -75,16 +75,29 @@ public final class TableExpiry {
   }
 
   /**
-   * Returns {@code expiryTimeMillis}, or the time of the table's restore if that is later. Cutoffs
-   * for an earlier time could be below those of the snapshot.
+   * Returns {@code expiryTimeMillis}, or the time of the table's snapshot or restore if that is
+   * later. Cutoffs for an earlier time could be below those of the snapshot.
    */
   public static long computeTableTimeMillis(TableInfo table, long expiryTimeMillis) {
-    long timeMillis = expiryTimeMillis;
+    long timeMillis = Math.max(expiryTimeMillis, findSnapshotStartMillis(table));
     for (int index = 0; index < table.getExpiryPausesCount(); index++) {
       ExpiryPause pause = table.getExpiryPauses(index);
       timeMillis = Math.max(timeMillis, pause.getClockStep() ? 0 : pause.getEndMillis());
     }
     return timeMillis;
+  }
+
+  /**
+   * Returns the expiry time of the last snapshot in the history of {@code table}, or 0. The time of
+   * a cluster that restores a backup may be earlier.
+   */
+  public static long findSnapshotStartMillis(TableInfo table) {
+    for (int index = table.getExpiryPausesCount() - 1; index >= 0; index--) {
+      if (!table.getExpiryPauses(index).getClockStep()) {
+        return table.getExpiryPauses(index).getStartMillis();
+      }
+    }
+    return 0;
   }
 
   /** Returns the pause that the snapshot of {@code table} started. */
