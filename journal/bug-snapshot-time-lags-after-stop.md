@@ -6,8 +6,8 @@
 
 **Cause.** They reported the [late expiry time](bug-clock-jump-failover.md).
 
-**Fix.** They store and report the voted time.
+**Fix.** They store and report the voted time. A later model-run test found by reading that a new term has none before its first vote, so a snapshot now waits for that.
 
 **Cost.** `ExpiryPause.cluster_time_millis` is a new stored field.
 
-**Test.** `LateExpiryScenarioTest.snapshotAfterLongOutageHasTheCurrentTime`.
+**Test.** `LateExpiryScenarioTest.snapshotAfterLongOutageHasTheCurrentTime` and `snapshotBeforeTheFirstVoteOfATermHasTheCurrentTime`.

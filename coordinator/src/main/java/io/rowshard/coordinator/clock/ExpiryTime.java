@@ -110,7 +110,7 @@ public final class ExpiryTime {
       target.advanceTo(Math.min(time.getInitialMillis(), serverLimitMillis));
     }
     commitStep(target.getMillis());
-    if (mayAdvance && target.isSet()) {
+    if (target.isSet()) {
       votedMillis = isPrecise(time) ? time.getEarliestMillis() : time.getInitialMillis();
     }
     if (!hasCaughtUp && time.getInitialMillis() != 0) {

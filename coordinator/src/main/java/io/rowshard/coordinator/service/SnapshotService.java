@@ -121,7 +121,7 @@ public final class SnapshotService {
             .formatted(source.openingRangeCount, source.getInfo().getName());
       }
     }
-    if (metadata.getExpiryTimeMillis() == 0) {
+    if (timeMillis == 0) {
       return "the cluster time is not known yet";
     }
     checkCapacity(sources, ServerRangeBudget::estimateSnapshotRangeBytes);

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -167,11 +168,41 @@ final class LateExpiryScenarioTest {
     nodes.forEach(Node::start);
   }
 
+  /** With {@code precedesVote}, a new term receives the command before any reading of a clock. */
+  private void runCommand(Supplier<CompletableFuture<?>> command, boolean precedesVote) {
+    if (precedesVote) {
+      scenario.network.setFrameFilter(
+          (source, target, frame) ->
+              Scenario.getMethodId(frame) == Methods.READ_CLOCK.id()
+                  ? Verdict.HOLD
+                  : Verdict.DELIVER);
+      requireNonNull(scenario.cluster.findActiveCoordinator()).kill();
+    }
+    CompletableFuture<?> result = command.get();
+    scenario.simulation.runFor(Duration.ofMillis(2500));
+    scenario.network.setFrameFilter(null);
+    scenario.simulation.getMachines().forEach(scenario.network::releaseHeldFrames);
+    scenario.simulation.await(result);
+  }
+
   @Test
   void snapshotAfterLongOutageHasTheCurrentTime() {
     restartAfterLongOutage();
     scenario.simulation.await(scenario.getAdmin().createSnapshot("snapshot", List.of(TABLE)));
 
+    assertSnapshotHasTheCurrentTime();
+  }
+
+  @Test
+  void snapshotBeforeTheFirstVoteOfATermHasTheCurrentTime() {
+    restartAfterLongOutage();
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    runCommand(() -> scenario.getAdmin().createSnapshot("snapshot", List.of(TABLE)), true);
+
+    assertSnapshotHasTheCurrentTime();
+  }
+
+  private void assertSnapshotHasTheCurrentTime() {
     Instant now =
         Instant.ofEpochMilli(scenario.observerProcess.getWallClockMillis())
             .plus(Duration.ofDays(8));
@@ -207,19 +238,7 @@ final class LateExpiryScenarioTest {
   void purgeIsIncompleteUntilExpiryHasCaughtUp(boolean precedesVote) {
     restartAfterOutage(Duration.ofMinutes(16));
     scenario.simulation.runFor(Duration.ofSeconds(10));
-    if (precedesVote) {
-      scenario.network.setFrameFilter(
-          (source, target, frame) ->
-              Scenario.getMethodId(frame) == Methods.READ_CLOCK.id()
-                  ? Verdict.HOLD
-                  : Verdict.DELIVER);
-      requireNonNull(scenario.cluster.findActiveCoordinator()).kill();
-    }
-    CompletableFuture<?> start = scenario.getAdmin().startPurge(TABLE);
-    scenario.simulation.runFor(Duration.ofMillis(2500));
-    scenario.network.setFrameFilter(null);
-    scenario.simulation.getMachines().forEach(scenario.network::releaseHeldFrames);
-    scenario.simulation.await(start);
+    runCommand(() -> scenario.getAdmin().startPurge(TABLE), precedesVote);
     CompletableFuture<?> early = scenario.getAdmin().finishPurge(TABLE, progress -> {});
     scenario.simulation.runUntil(early::isDone);
 
