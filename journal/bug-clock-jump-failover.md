@@ -19,8 +19,8 @@ After a restart of all nodes, nothing distinguishes wrong clocks from an outage.
 - A true forward step, as after a suspension of all machines, is ignored until all nodes have been stopped together. `status` reports it.
 - `HeartbeatResponse`, `ClusterTime`, `ReadClockResponse` and `ClockStatus` have new fields.
 
-**Open.** If all servers and the active coordinator restart with most clocks ahead, timestamps and floors take that time, since a true outage requires it. Floors cannot be lowered
-afterwards without risking a second application. `rangeAcceptsWritesAfterARestartWithAllClocksAheadIsCorrected` is expected to fail.
+**Open.** If all servers and the active coordinator restart with most clocks ahead, timestamps take that time, since a true outage requires it.
+Floors [mostly do not](bug-corrected-clocks-block-writes.md).
 
 **Tests.** `ClockStepScenarioTest`. Tests that moved the cluster time with a forward step now use a setback and its end. The two scenarios that detect a faulty vote
 now use fast clocks, whose small steps only the vote can reject.

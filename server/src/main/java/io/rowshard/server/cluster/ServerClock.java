@@ -67,6 +67,15 @@ public final class ServerClock implements StorageClock {
     return expiryLimit.getMillis();
   }
 
+  /**
+   * Returns the cluster time, less any gap that no monotonic clock has measured and that expiry has
+   * not closed yet. Wrong clocks may have caused that gap.
+   */
+  public long getConfirmedTimeMillis() {
+    return Math.min(
+        time.getMillis(), Math.max(expiryLimit.getMillis(), extrapolatedExpiryTime.getMillis()));
+  }
+
   @Override
   public long getExpiryTimeMillis() {
     return expiryTimeMillis;

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.protocol.Limits;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -149,9 +150,6 @@ final class ClockStepScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No node has measured the time, so the range's floor takes that of the wrong clocks",
-      withExceptions = AssertionError.class)
   void rangeAcceptsWritesAfterARestartWithAllClocksAheadIsCorrected() {
     restartWithClocksAhead();
     simulation.runFor(Duration.ofSeconds(15));
@@ -165,5 +163,46 @@ final class ClockStepScenarioTest {
     CompletableFuture<WriteResult> put = laterClient.write(createPut("latest"));
     simulation.runUntil(put::isDone);
     assertThat(put).isCompleted();
+  }
+
+  @Test
+  void nextOwnerAcceptsWritesAndNoDelayedCopyAfterTheCorrection() {
+    restartWithClocksAhead();
+    simulation.runFor(Duration.ofSeconds(15));
+    scenario.save(createPut("updates the client's estimate of the time"));
+    List<byte[]> requests = scenario.interceptRequests();
+    CompletableFuture<WriteResult> increment = scenario.client.write(createIncrement(1));
+    simulation.runUntil(() -> !requests.isEmpty());
+    simulation.await(scenario.deliverRequest(requests.get(0)));
+    simulation.runUntil(increment::isDone);
+    simulation.runFor(Duration.ofMillis(Limits.OUTCOME_RETENTION_MILLIS).plusMinutes(1));
+    simulation.await(scenario.observer.write(createPut("makes the flush store the sessions")));
+    scenario.flushTable();
+    nodes.forEach(Node::kill);
+    stepClocks(nodes, STEP.negated());
+    nodes.forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    simulation.await(scenario.deliverRequest(requests.get(0)));
+    ClientCore laterClient = scenario.addClient("later-client", Scenario.DELIVERY_TIMEOUT);
+    assertThat(simulation.await(laterClient.write(createIncrement(1))).getLong("count"))
+        .isEqualTo(9);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No node has measured the time, and a range's timestamps never decrease",
+      withExceptions = AssertionError.class)
+  void timestampsFollowTheCorrectionOfARestartWithAllClocksAhead() {
+    restartWithClocksAhead();
+    simulation.runFor(Duration.ofSeconds(15));
+    scenario.save(createPut("during the step"));
+    stepClocks(nodes, STEP.negated());
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+    ClientCore laterClient = scenario.addClient("later-client", Scenario.DELIVERY_TIMEOUT);
+    simulation.await(laterClient.write(createPut("after the correction")));
+
+    assertThat(scenario.readRow().getTimestamp("value"))
+        .isLessThan(scenario.observerProcess.getWallClockMillis() + 2_500);
   }
 }
