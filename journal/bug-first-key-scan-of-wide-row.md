@@ -13,4 +13,5 @@ family still has no limit if it also filters qualifiers, or while a family is be
 
 **Cost:** A field of protocol version 4. The server still traverses the whole row.
 
-**Test:** `ReadPlanTest.serversLimitTheColumnsWithoutANamedFamily` and `TableCallTest.serversLimitTheColumnsOfEachFamily`.
+**Test:** `ReadPlanTest.serversLimitTheColumnsWithoutANamedFamily` and `TableCallTest.serversLimitTheColumnsOfEachFamily`. For the two remaining cases,
+`ReadPlanTest.serversLimitTheFilteredColumnsWithoutANamedFamily` and `serversLimitTheColumnsWhileAFamilyIsBeingDeleted` are expected to fail.

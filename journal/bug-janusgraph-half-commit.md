@@ -11,4 +11,4 @@ Checking a batch first would not help, because one commit has several batches. A
 
 **Cost:** A reader can see a part of a graph row's change of over 4,096 columns or 1 MiB.
 
-**Test:** `TableCallTest.graphWritesExceedTheLimitsOfAMutation`.
+**Test:** `TableCallTest.graphWritesExceedTheLimitsOfAMutation`. `graphPutAboveTheLimitsOfAMutationIsAtomic` shows the cost, and is expected to fail.

@@ -8,5 +8,6 @@
 
 **Fix:** In a graph table, `JanusGraphWrites.checkLimits` fails the batch before any action starts. Open: a commit of more than `storage.buffer-size`
 mutations has several batches, and the earlier ones stay. The adapter cannot see a commit's bounds, so a fix needs HBase's limits on names in the protocol and runs.
+Storing a hash in place of a long name's suffix was considered and not built: it loses the order of names with a common prefix, on which JanusGraph's slices rely.
 
 **Test:** `TableCallTest.graphBatchWithAnOversizedNameWritesNothing`. `graphStoresALongQualifier` is expected to fail.

@@ -5,11 +5,15 @@
 **Symptom:** A put is pending while its table is dropped, and a table of that name is created or restored without its family. The put is saved, and reads return
 its cell.
 
-**Cause:** The client routes pending writes to the new table, which has no fence. From reading, `Schemas.renewLease` also permits any family while a name has no
-table, as during a truncation.
+**Cause:** The client routes pending writes to the new table, which had no fence. `Schemas.renewLease` also permitted any family while a name had no table, as
+during a truncation.
 
-**State:** Open; no fix was implemented. A `min_write_version` on every new table would fail valid writes for up to 5 s after a drop with Rowshard's own tools,
-which wait for no schema lease. An exact fix needs servers to know a new table's families, or the adapter to validate a write again, in order, when its table ID
-changes.
+**Fix:** Each schema comes with the `column_prefixes` of its families, which snapshots and backups keep. `WriteFences` tests a mutation against them if it was
+validated for an earlier version than the table's. A call that finds no table fails with `TableNotFoundException` before it is sent. Rejected: a
+`min_write_version` on every new table would also fail valid writes.
 
-**Test:** `SchemaChangeTest.bufferedRowDoesNotReachATableThatIsCreatedAgainWithoutItsFamily`, which is expected to fail.
+**Cost:** A stored field, and a test of each column for up to 5 s after a table's change. A schema that an earlier build stored has no prefixes until its next
+change, so a table that is restored with one still accepts such a write.
+
+**Tests:** In `SchemaChangeTest`: `bufferedRowDoesNotReachATableThatIsCreatedAgainWithoutItsFamily`, `restoredTableAcceptsOnlyTheBufferedRowsOfItsFamilies`,
+`truncatedTableAcceptsOnlyTheBufferedRowsOfItsFamilies` and `callsThatFoundNoTableDoNotReachALaterTable`.

@@ -6,6 +6,8 @@
 
 **Cause:** `SyncTableWrites` sends a row's delete and repeated cells as one mutation. Without the repetition, [the job deleted those cells](bug-synctable-deletes-cell.md).
 
-**State:** Open; no fix was implemented. Splitting the mutation by column would give up the row's atomicity, as `HashTable --scanbatch` does.
+**Fix:** A delete of over 32,768 cells is split by column. Each cell's delete and repetition stay in one mutation.
 
-**Test:** `TableCallTest.syncTableReplacesTheNewerCellsOfAWideRow`, which is expected to fail.
+**Cost:** Such a delete is not atomic. The job sends a row's put and delete separately on HBase too.
+
+**Test:** `TableCallTest.syncTableReplacesTheNewerCellsOfAWideRow`.

@@ -19,6 +19,21 @@ import org.jspecify.annotations.Nullable;
  * the version of {@code expected}. So the caller learns the outcome from {@link #findTable}.
  */
 public final class SchemaAdmin {
+  /** A schema, with the part of it that servers enforce. */
+  public static final class EncodedSchema {
+    private final ByteString value;
+    private final List<ByteString> columnPrefixes;
+
+    /**
+     * Unless {@code columnPrefixes} is empty, servers refuse a mutation for an earlier {@linkplain
+     * Mutation#setTableVersion version} if it changes or tests a column that starts with none.
+     */
+    public EncodedSchema(byte[] value, List<byte[]> columnPrefixes) {
+      this.value = ByteString.copyFrom(value);
+      this.columnPrefixes = columnPrefixes.stream().map(ByteString::copyFrom).toList();
+    }
+  }
+
   private final AsyncAdmin admin;
   private final CallbackDispatcher dispatcher;
 
@@ -34,8 +49,9 @@ public final class SchemaAdmin {
 
   /** Like {@link Admin#createTable}. The table is never visible without {@code schema}. */
   public void createTable(
-      String table, List<byte[]> splitKeys, TableOptions options, byte[] schema) {
-    Blocking.await(admin.createTable(table, splitKeys, options, ByteString.copyFrom(schema)));
+      String table, List<byte[]> splitKeys, TableOptions options, EncodedSchema schema) {
+    Blocking.await(
+        admin.createTable(table, splitKeys, options, schema.value, schema.columnPrefixes));
   }
 
   /**
@@ -45,10 +61,13 @@ public final class SchemaAdmin {
    */
   public void replaceSchema(
       TableState expected,
-      byte[] schema,
+      EncodedSchema schema,
       @Nullable Duration timeToLive,
       List<byte[]> fencedPrefixes) {
-    var change = ChangeTable.ReplaceSchema.newBuilder().setSchema(ByteString.copyFrom(schema));
+    var change =
+        ChangeTable.ReplaceSchema.newBuilder()
+            .setSchema(schema.value)
+            .addAllColumnPrefixes(schema.columnPrefixes);
     fencedPrefixes.forEach(prefix -> change.addFencedColumnPrefixes(ByteString.copyFrom(prefix)));
     if (timeToLive != null) {
       change.setTimeToLiveMillis(timeToLive.toMillis());
@@ -60,10 +79,11 @@ public final class SchemaAdmin {
    * Replaces the schema. If {@code isFenced}, servers refuse every mutation for an earlier
    * {@linkplain Mutation#setTableVersion version}, until a call with false.
    */
-  public void setTableFence(TableState expected, byte[] schema, boolean isFenced) {
+  public void setTableFence(TableState expected, EncodedSchema schema, boolean isFenced) {
     var change =
         ChangeTable.ReplaceSchema.newBuilder()
-            .setSchema(ByteString.copyFrom(schema))
+            .setSchema(schema.value)
+            .addAllColumnPrefixes(schema.columnPrefixes)
             .setFencesTable(isFenced);
     sendChange(expected, ChangeTable.newBuilder().setReplaceSchema(change));
   }
@@ -83,10 +103,11 @@ public final class SchemaAdmin {
    * Replaces a table with an empty one that has {@code schema}, and the same name, options and
    * grants. Clients briefly find no table, but the cluster completes the change without the caller.
    */
-  public void truncateTable(TableState expected, byte[] schema, boolean preservesSplits) {
+  public void truncateTable(TableState expected, EncodedSchema schema, boolean preservesSplits) {
     var change =
         ChangeTable.TruncateTable.newBuilder()
-            .setSchema(ByteString.copyFrom(schema))
+            .setSchema(schema.value)
+            .addAllColumnPrefixes(schema.columnPrefixes)
             .setPreservesSplits(preservesSplits);
     sendChange(expected, ChangeTable.newBuilder().setTruncateTable(change));
   }

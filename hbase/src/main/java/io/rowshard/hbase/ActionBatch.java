@@ -12,6 +12,7 @@ import io.rowshard.client.RowshardException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.hbase.ConditionalWrite.ColumnCheck;
 import io.rowshard.hbase.ConditionalWrite.FilterCheck;
+import io.rowshard.protocol.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.hadoop.hbase.Cell;
-import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
@@ -131,6 +131,10 @@ final class ActionBatch {
     Unsupported.rejectIf(get.getReplicaId() > 0, "region replicas");
     boolean isExistenceCheck = get.isCheckExistenceOnly();
     var plan = new ReadPlan(new Scan(get), isExistenceCheck, call.checkAccess(get.familySet()));
+    if (get.getRow().length > Limits.MAX_ROW_KEY_BYTES) {
+      // No such row exists, and the client would refuse the read of its whole group.
+      return () -> evaluateGet(plan, Optional.empty(), isExistenceCheck);
+    }
     Bytes rowKey = new Bytes(get.getRow().clone());
     Bytes writtenRow = writtenRows.contains(rowKey) ? rowKey : null;
     GetGroup group =
@@ -213,18 +217,7 @@ final class ActionBatch {
         JanusGraphWrites.splitMutation(write.converted()).stream()
             .map(part -> startWrite(new Write(part, write.resultColumns())))
             .toList();
-    if (parts.size() == 1) {
-      return parts.get(0);
-    }
-    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-        .exceptionallyCompose(
-            failure ->
-                failedFuture(
-                    new DoNotRetryIOException(
-                        "one of the %d parts of a mutation failed; the others may have been applied: %s"
-                            .formatted(parts.size(), failure.getMessage()),
-                        failure)))
-        .thenCompose(unused -> parts.get(0));
+    return Failures.combineParts(parts);
   }
 
   /** Only the first write of a row waits for its gets, because the others follow that write. */

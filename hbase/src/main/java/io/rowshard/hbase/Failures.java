@@ -7,6 +7,7 @@ import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteStatus;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -25,7 +26,7 @@ final class Failures {
   // The suffixes of the messages of a server's WriteFences.
   private static final Pattern TABLE_FENCE_DENIAL = Pattern.compile("' has been disabled$");
   private static final Pattern COLUMN_FENCE_DENIAL =
-      Pattern.compile("' have been deleted from the schema of table '[^']+'$");
+      Pattern.compile("' (have been deleted from|has no family in) the schema of table '[^']+'$");
 
   private Failures() {}
 
@@ -57,6 +58,22 @@ final class Failures {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted; the operation may still take effect");
     }
+  }
+
+  /** Completes after all {@code parts} of one HBase mutation, with the result of the first. */
+  static <T> CompletableFuture<T> combineParts(List<CompletableFuture<T>> parts) {
+    if (parts.size() == 1) {
+      return parts.get(0);
+    }
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    new DoNotRetryIOException(
+                        "one of the %d parts of a mutation failed; the others may have been applied: %s"
+                            .formatted(parts.size(), failure.getMessage()),
+                        failure)))
+        .thenCompose(unused -> parts.get(0));
   }
 
   /** Like {@link #toIoException}, but keeps the exceptions that report a misuse of this library. */

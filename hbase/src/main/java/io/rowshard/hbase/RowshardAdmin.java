@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.rowshard.client.RangeLocation;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.SchemaAdmin;
+import io.rowshard.client.SchemaAdmin.EncodedSchema;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.TableState;
 import io.rowshard.hbase.Schemas.TableVersion;
@@ -117,7 +118,7 @@ final class RowshardAdmin {
             ? List.of()
             : Stream.of(splitKeys).sorted(Bytes.BYTES_COMPARATOR).toList();
     TableName name = descriptor.getTableName();
-    byte[] schema = new SchemaRecord(new Schema(name, descriptor, false)).encodeRecord();
+    EncodedSchema schema = new SchemaRecord(new Schema(name, descriptor, false)).toEncodedSchema();
     schemas.createSchemaTable(); // Operators' grants and snapshots name it.
     Failures.run(
         () -> schemaAdmin.createTable(name.getNameAsString(), sortedKeys, options, schema));
@@ -203,7 +204,8 @@ final class RowshardAdmin {
   }
 
   /** Commits the state {@code disabled} through {@code command}, or throws if the table has it. */
-  private void changeState(TableName name, boolean disabled, BiConsumer<TableState, byte[]> command)
+  private void changeState(
+      TableName name, boolean disabled, BiConsumer<TableState, EncodedSchema> command)
       throws IOException {
     for (TableVersion table = schemas.loadTable(name); ; table = schemas.reloadTable(table)) {
       checkDisabled(table.getSchema(), !disabled);

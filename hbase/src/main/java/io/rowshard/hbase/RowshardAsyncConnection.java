@@ -127,13 +127,28 @@ final class RowshardAsyncConnection implements AsyncConnection {
   }
 
   /** Sends rows without a linger, so a flush has nothing to start. */
-  record Mutator(RowshardAsyncTable table) {
+  static final class Mutator {
+    private final RowshardAsyncTable table;
+    private volatile boolean closed;
+
+    Mutator(RowshardAsyncTable table) {
+      this.table = table;
+    }
+
     public List<CompletableFuture<Void>> mutate(List<? extends Mutation> mutations) {
+      if (closed) {
+        var failure = new IOException("the mutator of table=" + table.getName() + " is closed");
+        return mutations.stream()
+            .map(unused -> CompletableFuture.<Void>failedFuture(failure))
+            .toList();
+      }
       return table.startWrites(mutations);
     }
 
     public void flush() {}
 
-    public void close() {}
+    public void close() {
+      closed = true;
+    }
   }
 }

@@ -30,7 +30,6 @@ import org.apache.hadoop.hbase.client.ScanResultConsumerBase;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.filter.Filter;
 import org.apache.hadoop.hbase.util.VersionInfo;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An {@code AsyncTable}, called through {@link PartialImplementation}. A call blocks while the
@@ -144,7 +143,7 @@ final class RowshardAsyncTable {
     try {
       return context.openScanner(scan);
     } catch (IOException e) {
-      return PartialImplementation.create(ResultScanner.class, new FailedScanner(e));
+      return FailedScanner.createScanner(e);
     }
   }
 
@@ -189,19 +188,5 @@ final class RowshardAsyncTable {
 
   private <T> CompletableFuture<T> deliverResult(CompletableFuture<T> source) {
     return AsyncCalls.deliverResult(source, callbackExecutor);
-  }
-
-  /** Defers {@code failure} to the first read, because {@code getScanner} cannot throw it. */
-  record FailedScanner(IOException failure) {
-    @SuppressWarnings("DoNotCallSuggester") // It implements ResultScanner.next.
-    public Result next() throws IOException {
-      throw failure;
-    }
-
-    public @Nullable Object getScanMetrics() {
-      return null;
-    }
-
-    public void close() {}
   }
 }

@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import io.rowshard.client.WriteResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -164,17 +166,26 @@ final class RowshardBufferedMutator implements BufferedMutator {
   /** Validates {@code mutation}, and returns a task that buffers it or records its failure. */
   private Runnable prepareWrite(Mutation mutation, TableCall call) {
     try {
-      List<Mutation> steps =
-          syncTableWrites == null ? List.of(mutation) : syncTableWrites.expandMutation(mutation);
-      var converted = Mutations.convert(steps, /* needsResult= */ false, call);
-      return () -> trackWrite(mutation, startWrite(converted, call));
+      List<List<Mutation>> parts =
+          syncTableWrites == null
+              ? List.of(List.of(mutation))
+              : syncTableWrites.splitMutation(mutation);
+      List<io.rowshard.client.Mutation> converted = new ArrayList<>(parts.size());
+      for (List<Mutation> steps : parts) {
+        converted.add(Mutations.convert(steps, /* needsResult= */ false, call));
+      }
+      return () -> {
+        var writes = converted.stream().map(part -> startWrite(part, call)).toList();
+        trackWrite(mutation, Failures.combineParts(writes));
+      };
     } catch (IOException e) {
       return () -> failures.addFailure(mutation, e, Thread.currentThread());
     }
   }
 
   /** Blocks until the row is writable, because a delayed write would bypass the buffer's limit. */
-  private CompletableFuture<?> startWrite(io.rowshard.client.Mutation mutation, TableCall call) {
+  private CompletableFuture<Optional<WriteResult>> startWrite(
+      io.rowshard.client.Mutation mutation, TableCall call) {
     RowSequencer sequencer = context.session().sequencer();
     CompletableFuture<Void> writable = sequencer.whenRowWritable(mutation);
     if (!writable.isDone()) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotEnabledException;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -45,6 +46,19 @@ record Schema(
         ? List.of()
         : descriptor.getColumnFamilyNames().stream()
             .filter(family -> !next.hasColumnFamily(family))
+            .toList();
+  }
+
+  /**
+   * Returns a prefix for each family, also for those that a {@link FamilyDeletion} still writes.
+   */
+  List<byte[]> listColumnPrefixes() {
+    return descriptor == null
+        ? List.of()
+        : Stream.concat(
+                descriptor.getColumnFamilyNames().stream(),
+                deletionIdsByFamily.keySet().stream().map(Bytes::copyBytes))
+            .map(Cells::getFamilyStart)
             .toList();
   }
 

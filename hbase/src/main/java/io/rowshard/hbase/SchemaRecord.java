@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import io.rowshard.client.SchemaAdmin.EncodedSchema;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -51,6 +52,10 @@ record SchemaRecord(Schema schema, List<Long> changeIds) {
               .formatted(schema.name(), MAX_CHANGE_ID_COUNT));
     }
     return false;
+  }
+
+  EncodedSchema toEncodedSchema() {
+    return new EncodedSchema(encodeRecord(), schema.listColumnPrefixes());
   }
 
   byte[] encodeRecord() {

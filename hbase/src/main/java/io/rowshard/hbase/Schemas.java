@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.SchemaAdmin.EncodedSchema;
 import io.rowshard.client.TableState;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -69,8 +70,8 @@ final class Schemas {
   }
 
   /**
-   * Returns a schema that was current at most {@link #LEASE_DURATION} ago. That of a missing table
-   * permits every access, which the client then fails.
+   * Returns a schema that was current at most {@link #LEASE_DURATION} ago, or fails with {@link
+   * TableNotFoundException}.
    */
   CompletableFuture<VersionedSchema> getCachedSchema(TableName name) {
     Lease lease = leases.getIfPresent(name);
@@ -110,12 +111,7 @@ final class Schemas {
 
   /** The asynchronous form of {@link #loadTable}. */
   CompletableFuture<TableVersion> fetchExistingTable(TableName name) {
-    return fetchTable(name, /* reusesSchemaRow= */ false)
-        .thenCompose(
-            table ->
-                table.isPresent()
-                    ? completedFuture(table.get())
-                    : CompletableFuture.failedFuture(new TableNotFoundException(name)));
+    return fetchTable(name, /* reusesSchemaRow= */ false);
   }
 
   /** Returns the current version of {@code table}, and never a later table of its name. */
@@ -142,12 +138,12 @@ final class Schemas {
    * @param command sends the encoded schema, on condition that the table is still at {@code base}
    */
   Optional<Schema> commitChange(
-      TableVersion base, LongFunction<Schema> schemaFactory, Consumer<byte[]> command)
+      TableVersion base, LongFunction<Schema> schemaFactory, Consumer<EncodedSchema> command)
       throws IOException {
     long changeId = RANDOM.nextLong();
     Schema schema = schemaFactory.apply(changeId);
     Failures.run(
-        () -> command.accept(base.record().createSuccessor(schema, changeId).encodeRecord()));
+        () -> command.accept(base.record().createSuccessor(schema, changeId).toEncodedSchema()));
     TableVersion current = loadTable(schema.name());
     if (current.record().includesChange(base.record(), changeId)) {
       return Optional.of(schema);
@@ -197,16 +193,10 @@ final class Schemas {
   }
 
   private CompletableFuture<VersionedSchema> renewLease(TableName name) {
-    return fetchTable(name, /* reusesSchemaRow= */ true)
-        .thenApply(
-            table ->
-                table
-                    .map(VersionedSchema::new)
-                    .orElseGet(() -> new VersionedSchema(new Schema(name, null, false), 0)));
+    return fetchTable(name, /* reusesSchemaRow= */ true).thenApply(VersionedSchema::new);
   }
 
-  private CompletableFuture<Optional<TableVersion>> fetchTable(
-      TableName name, boolean reusesSchemaRow) {
+  private CompletableFuture<TableVersion> fetchTable(TableName name, boolean reusesSchemaRow) {
     long startNanos = System.nanoTime();
     return client
         .getSchemaAdmin()
@@ -215,12 +205,11 @@ final class Schemas {
             state -> {
               if (state.isEmpty()) {
                 invalidateLease(name);
-                return completedFuture(Optional.empty());
+                return CompletableFuture.failedFuture(new TableNotFoundException(name));
               }
               return fetchRecord(name, state.get(), reusesSchemaRow)
                   .thenApply(
-                      record -> cacheTable(new TableVersion(state.get(), record), startNanos))
-                  .thenApply(Optional::of);
+                      record -> cacheTable(new TableVersion(state.get(), record), startNanos));
             });
   }
 

@@ -1,6 +1,9 @@
 package io.rowshard.hbase;
 
+import com.google.common.collect.Lists;
+import io.rowshard.protocol.Limits;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +11,7 @@ import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -20,6 +24,9 @@ import org.apache.hadoop.hbase.util.Bytes;
 final class SyncTableWrites {
   private static final String TARGET_TABLE_KEY = "sync.table.target.table.name";
 
+  /** Each deleted cell can add a repeated one to its mutation. */
+  private static final int MAX_DELETED_CELL_COUNT = Limits.MAX_EVALUATED_COLUMN_COUNT / 2;
+
   // Guarded by this. The job writes one row at a time, in several mutations if it has a scan batch.
   private byte[] rowKey = HConstants.EMPTY_BYTE_ARRAY;
   private Map<Bytes, Cell> sourceCellsByColumn = new HashMap<>();
@@ -28,8 +35,28 @@ final class SyncTableWrites {
     return configuration.get(TARGET_TABLE_KEY) != null;
   }
 
+  /**
+   * Returns the steps of each atomic write that {@code mutation} needs. A wide delete is split by
+   * column: the job changes a row in separate mutations, so it does not rely on a row's atomicity.
+   */
+  synchronized List<List<Mutation>> splitMutation(Mutation mutation) throws IOException {
+    if (!(mutation instanceof Delete) || mutation.size() <= MAX_DELETED_CELL_COUNT) {
+      return List.of(expandMutation(mutation));
+    }
+    Unsupported.rejectAttributes(mutation);
+    List<List<Mutation>> parts = new ArrayList<>();
+    for (List<Cell> cells : Lists.partition(Mutations.getCells(mutation), MAX_DELETED_CELL_COUNT)) {
+      Delete part = new Delete(mutation.getRow());
+      for (Cell cell : cells) {
+        part.add(cell);
+      }
+      parts.add(expandMutation(part));
+    }
+    return parts;
+  }
+
   /** Returns {@code mutation}, followed by a put of the cells that it would reveal in HBase. */
-  synchronized List<Mutation> expandMutation(Mutation mutation) throws IOException {
+  private List<Mutation> expandMutation(Mutation mutation) throws IOException {
     if (!Arrays.equals(rowKey, mutation.getRow())) {
       rowKey = mutation.getRow().clone();
       sourceCellsByColumn = new HashMap<>();

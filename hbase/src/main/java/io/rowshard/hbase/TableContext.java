@@ -3,6 +3,7 @@ package io.rowshard.hbase;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 
@@ -37,8 +38,13 @@ record TableContext(
 
   ResultScanner openScanner(Scan scan) throws IOException {
     Unsupported.rejectQueryMetrics(scan);
-    return new RowshardResultScanner(
-        session.client(), startCall().checkAccess(scan.getFamilyMap().keySet()), scan);
+    try {
+      return new RowshardResultScanner(
+          session.client(), startCall().checkAccess(scan.getFamilyMap().keySet()), scan);
+    } catch (TableNotFoundException e) {
+      new StartRowGuard(scan).recordFailure();
+      return FailedScanner.createScanner(e);
+    }
   }
 
   RowshardRegionLocator createRegionLocator() {

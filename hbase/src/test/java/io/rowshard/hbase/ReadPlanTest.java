@@ -2,6 +2,7 @@ package io.rowshard.hbase;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
@@ -9,9 +10,11 @@ import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.filter.ColumnPaginationFilter;
+import org.apache.hadoop.hbase.filter.ColumnPrefixFilter;
 import org.apache.hadoop.hbase.filter.FirstKeyOnlyFilter;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Without a column limit, servers send the whole row, which can exceed the client's heap. */
 final class ReadPlanTest {
@@ -27,6 +30,36 @@ final class ReadPlanTest {
     assertColumnLimits(new Scan());
   }
 
+  @Test
+  void serversLimitTheFilteredColumnsOfANamedFamily() throws IOException {
+    assertThat(getColumnLimit(createFilteredScan().addFamily(FAMILY))).isEqualTo(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Servers cannot filter the qualifiers of a family that the cached descriptor lacks",
+      withExceptions = AssertionError.class)
+  void serversLimitTheFilteredColumnsWithoutANamedFamily() throws IOException {
+    assertThat(getColumnLimit(createFilteredScan())).isEqualTo(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The selection includes a family that is being deleted",
+      withExceptions = AssertionError.class)
+  void serversLimitTheColumnsWhileAFamilyIsBeingDeleted() throws IOException {
+    Scan scan = new Scan().setFilter(new FirstKeyOnlyFilter());
+    var deletionIdsByFamily = ImmutableMap.of(new Bytes(Bytes.toBytes("deleted")), 1L);
+
+    assertThat(getColumnLimit(scan, deletionIdsByFamily)).isEqualTo(1);
+  }
+
+  private static Scan createFilteredScan() {
+    return new Scan()
+        .setFilter(new ColumnPrefixFilter(Bytes.toBytes("q")))
+        .setMaxResultsPerColumnFamily(10);
+  }
+
   private static void assertColumnLimits(Scan base) throws IOException {
     assertThat(getColumnLimit(new Scan(base).setFilter(new FirstKeyOnlyFilter()))).isEqualTo(1);
     assertThat(getColumnLimit(new Scan(base).setFilter(new ColumnPaginationFilter(10, 0))))
@@ -35,12 +68,20 @@ final class ReadPlanTest {
   }
 
   private static int getColumnLimit(Scan scan) throws IOException {
+    return getColumnLimit(scan, ImmutableMap.of());
+  }
+
+  private static int getColumnLimit(Scan scan, ImmutableMap<Bytes, Long> deletionIdsByFamily)
+      throws IOException {
     TableName name = TableName.valueOf("wide");
     TableDescriptor descriptor =
         TableDescriptorBuilder.newBuilder(name)
             .setColumnFamily(ColumnFamilyDescriptorBuilder.of(FAMILY))
             .build();
-    return new ReadPlan(scan, /* isExistenceCheck= */ false, new Schema(name, descriptor, false))
+    return new ReadPlan(
+            scan,
+            /* isExistenceCheck= */ false,
+            new Schema(name, descriptor, false, deletionIdsByFamily))
         .getSelection()
         .columnLimit();
   }

@@ -11,12 +11,14 @@ import io.rowshard.client.Condition;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.Permission;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.SchemaAdmin.EncodedSchema;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.TableState;
 import io.rowshard.hbase.Schemas.TableVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,6 +33,7 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.InvalidFamilyOperationException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotEnabledException;
+import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutatorParams;
@@ -60,7 +63,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Schema changes that fail, are interrupted or run concurrently, and schemas after a restore. */
 final class SchemaChangeTest {
@@ -229,9 +231,10 @@ final class SchemaChangeTest {
   void fencesAboveTheLimitStillRefuseOldWritesAndAreNotRestored() throws IOException {
     TableName name = createTable("fenced", FAMILY);
     TableState state = schemas.loadTable(name).state();
+    var schema = new EncodedSchema(state.schema(), /* columnPrefixes= */ List.of());
     List<byte[]> prefixes =
         IntStream.range(0, 100).mapToObj(index -> Bytes.toBytes(index + ":")).toList();
-    client.getSchemaAdmin().replaceSchema(state, state.schema(), null, prefixes);
+    client.getSchemaAdmin().replaceSchema(state, schema, null, prefixes);
     client.admin().createSnapshot("fenced", List.of("fenced"));
     client.admin().restoreSnapshot("fenced", "fenced", "unfenced");
     var fenced = new io.rowshard.client.Put("fenced", KEY).add("0:q", KEY);
@@ -435,9 +438,6 @@ final class SchemaChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a created table has no fence for the families of a dropped table of its name",
-      withExceptions = AssertionError.class)
   void bufferedRowDoesNotReachATableThatIsCreatedAgainWithoutItsFamily() throws IOException {
     TableName name = createTable("buffered_created", FAMILY);
     try (Connection lingering = openLingeringConnection();
@@ -450,6 +450,83 @@ final class SchemaChangeTest {
       admin.createTable(createDescriptor(name, OTHER_FAMILY));
     }
     assertThat(readRow(name).isEmpty()).isTrue();
+  }
+
+  @Test
+  void restoredTableAcceptsOnlyTheBufferedRowsOfItsFamilies() throws IOException {
+    TableName name = createTable("buffered_restored", FAMILY);
+    client.admin().createSnapshot("one_family", List.of("buffered_restored"));
+    admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of(OTHER_FAMILY));
+    try (Connection lingering = openLingeringConnection();
+        BufferedMutator mutator = lingering.getBufferedMutator(name)) {
+      mutator.mutate(
+          List.of(
+              new Delete(KEY),
+              new Increment(KEY).addColumn(FAMILY, KEY, 1),
+              new Increment(KEY).addColumn(FAMILY, KEY, 100).addColumn(OTHER_FAMILY, KEY, 1),
+              new Delete(KEY).addFamily(FAMILY).addFamily(OTHER_FAMILY),
+              new Delete(KEY, 1),
+              new Delete(KEY).addFamily(FAMILY, 1),
+              new Increment(KEY).addColumn(FAMILY, KEY, 1)));
+      client.admin().dropTable("buffered_restored");
+      client.admin().restoreSnapshot("one_family", "buffered_restored", "buffered_restored");
+
+      assertThat(catchFlushFailures(mutator))
+          .hasSize(2)
+          .hasOnlyElementsOfType(NoSuchColumnFamilyException.class);
+    }
+    assertThat(readRow(name).size()).isEqualTo(1);
+    assertThat(readRow(name).getValue(FAMILY, KEY)).isEqualTo(Bytes.toBytes(2L));
+  }
+
+  @Test
+  void truncatedTableAcceptsOnlyTheBufferedRowsOfItsFamilies() throws IOException {
+    TableName name = createTable("buffered_replaced", FAMILY, OTHER_FAMILY);
+    try (Connection lingering = openLingeringConnection();
+        BufferedMutator mutator = lingering.getBufferedMutator(name)) {
+      mutator.mutate(List.of(createPut(FAMILY), createPut(OTHER_FAMILY)));
+      client.admin().dropTable("buffered_replaced");
+      admin.createTable(createDescriptor(name, KEY));
+      admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of(OTHER_FAMILY));
+      admin.disableTable(name);
+      admin.truncateTable(name, false);
+
+      assertThat(catchFlushFailures(mutator))
+          .singleElement()
+          .isInstanceOf(NoSuchColumnFamilyException.class);
+    }
+    assertThat(readRow(name).getNoVersionMap().keySet()).containsExactly(OTHER_FAMILY);
+  }
+
+  @Test
+  void callsThatFoundNoTableDoNotReachALaterTable() throws IOException {
+    TableName name = TableName.valueOf("missing");
+    List<Throwable> failures = new ArrayList<>();
+    try (Connection lingering = openLingeringConnection();
+        BufferedMutator mutator =
+            lingering.getBufferedMutator(
+                new BufferedMutatorParams(name)
+                    .listener((failure, source) -> failures.addAll(failure.getCauses())));
+        ResultScanner scanner = lingering.getTable(name).getScanner(FAMILY)) {
+      mutator.mutate(createPut(FAMILY));
+      admin.createTable(createDescriptor(name, OTHER_FAMILY));
+
+      assertThatThrownBy(scanner::next).isInstanceOf(TableNotFoundException.class);
+    }
+    assertThat(failures).singleElement().isInstanceOf(TableNotFoundException.class);
+    assertThat(readRow(name).isEmpty()).isTrue();
+  }
+
+  @Test
+  void scanThatFoundNoTableCannotExcludeItsStartRow() throws IOException {
+    TableName name = TableName.valueOf("scanned_early");
+    Table table = connection.getTable(name);
+    Scan scan = new Scan().withStartRow(KEY);
+    assertThatThrownBy(table.getScanner(scan)::next).isInstanceOf(TableNotFoundException.class);
+    createTable("scanned_early", FAMILY);
+
+    assertThatThrownBy(() -> table.getScanner(scan.withStartRow(KEY, false)))
+        .hasMessageContaining("start_row=key");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.apache.hadoop.hbase.util.Bytes.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rowshard.cli.LocalCluster;
 import io.rowshard.client.ClientConfig;
@@ -39,6 +40,7 @@ import org.apache.hadoop.hbase.RegionLocations;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Append;
+import org.apache.hadoop.hbase.client.AsyncBufferedMutator;
 import org.apache.hadoop.hbase.client.AsyncConnection;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutatorParams;
@@ -54,7 +56,6 @@ import org.apache.hadoop.hbase.client.PublicConnectionRegistry;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
-import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
 import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.RowMutations;
 import org.apache.hadoop.hbase.client.Scan;
@@ -176,6 +177,48 @@ final class TableCallTest {
       assertThat(results).filteredOn(result -> !((Result) result).isEmpty()).hasSameSizeAs(keys);
       Collections.reverse(actions);
     }
+  }
+
+  @Test
+  void getOfAnOversizedKeyIsEmptyAndFailsNoOtherGet() throws IOException {
+    Table table = createTable(family -> family);
+    byte[] longestKey = new byte[4_096];
+    table.put(new Put(longestKey).addColumn(FAMILY, QUALIFIER, KEY));
+    List<Get> gets = List.of(new Get(new byte[4_097]), new Get(longestKey));
+
+    assertThat(table.get(gets)).extracting(Result::size).containsExactly(0, 1);
+    assertThat(table.exists(gets)).containsExactly(false, true);
+  }
+
+  @Test
+  void closedAsyncMutatorRefusesAWrite() throws IOException {
+    Table table = createTable(family -> family);
+    AsyncBufferedMutator mutator = asyncConnection.getBufferedMutator(table.getName());
+    CompletableFuture<Void> earlierWrite = mutator.mutate(createIncrement());
+
+    mutator.close();
+
+    assertThatThrownBy(mutator.mutate(createIncrement())::join)
+        .hasCauseInstanceOf(IOException.class)
+        .hasMessageContaining("is closed");
+    earlierWrite.join();
+    assertThat(readValue(table)).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An increment sets the server's time, also if its cell has a later timestamp",
+      withExceptions = AssertionError.class)
+  void incrementKeepsAFutureTimestamp() throws IOException {
+    Table table = createTable(family -> family);
+    long futureMillis = System.currentTimeMillis() + Duration.ofHours(12).toMillis();
+    Put put = new Put(KEY).addColumn(FAMILY, QUALIFIER, futureMillis, toBytes(5L));
+
+    table.put(put);
+    table.increment(createIncrement());
+    table.put(put);
+
+    assertThat(readValue(table)).isEqualTo(6);
   }
 
   @Test
@@ -404,9 +447,6 @@ final class TableCallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A row's delete and repeated cells must fit the 65,536 columns of one mutation",
-      withExceptions = RetriesExhaustedWithDetailsException.class)
   void syncTableReplacesTheNewerCellsOfAWideRow() throws IOException {
     Table table = createTable(family -> family);
     Put target = new Put(KEY);
@@ -637,6 +677,22 @@ final class TableCallTest {
     assertThat(table.get(new Get(KEY)).size()).isEqualTo(70_000);
     table.delete(delete);
     assertThat(table.exists(new Get(KEY))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The parts of a large put of a graph table are separate mutations",
+      withExceptions = AssertionError.class)
+  void graphPutAboveTheLimitsOfAMutationIsAtomic() throws IOException {
+    Table table = createGraphTable();
+    Put put = new Put(KEY);
+    IntStream.range(0, 70_000).forEach(index -> put.addColumn(FAMILY, toBytes(index), 1, KEY));
+    // Servers refuse a timestamp that is over a day ahead.
+    put.addColumn(FAMILY, KEY, System.currentTimeMillis() + Duration.ofDays(2).toMillis(), KEY);
+
+    Throwable failure = catchThrowable(() -> table.put(put));
+
+    assertThat(table.get(new Get(KEY)).size()).isEqualTo(failure == null ? put.size() : 0);
   }
 
   @Test

@@ -67,9 +67,10 @@ final class ConditionalTableChanges {
       info =
           tables.recordCutoffs(table.getInfo()).setOptions(TableCommands.validateOptions(options));
     }
-    info.setSchema(TableCommands.validateSchema(change.getSchema()));
+    TableCommands.setSchema(info, change.getSchema(), change.getColumnPrefixesList());
     updateFences(info, change, table.getInfo().getMapVersion() + 1);
-    int addedBytes = info.getSchema().size() - table.getInfo().getSchema().size();
+    long addedBytes =
+        TableCommands.countSchemaBytes(info) - TableCommands.countSchemaBytes(table.getInfo());
     if (addedBytes > 0) {
       metadata.getBudget().checkCapacity(0, addedBytes);
     }
@@ -111,9 +112,9 @@ final class ConditionalTableChanges {
         TableInfo.newBuilder()
             .setName(table.getInfo().getName())
             .setOptions(table.getInfo().getOptions())
-            .setSchema(TableCommands.validateSchema(change.getSchema()))
             .addAllColumnFences(table.getInfo().getColumnFencesList())
             .setUnpublished(true);
+    TableCommands.setSchema(info, change.getSchema(), change.getColumnPrefixesList());
     List<ByteString> splitKeys = change.getPreservesSplits() ? listSplitKeys(table) : List.of();
     tables.dropTable(table);
     Table successor =

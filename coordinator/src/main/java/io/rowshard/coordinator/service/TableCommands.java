@@ -1,6 +1,7 @@
 package io.rowshard.coordinator.service;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.ServerRangeBudget;
 import io.rowshard.coordinator.metadata.Snapshot;
@@ -10,6 +11,7 @@ import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.TableInfoOrBuilder;
 import io.rowshard.protocol.proto.TableOptions;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -47,23 +49,21 @@ final class TableCommands {
       return existing;
     }
     TableOptions options = validateOptions(command.getOptions().toBuilder());
-    ByteString schema = validateSchema(command.getSchema());
+    TableInfo.Builder info = TableInfo.newBuilder().setName(command.getName()).setOptions(options);
+    setSchema(info, command.getSchema(), command.getColumnPrefixesList());
     List<ByteString> splitKeys = sortSplitKeys(command.getSplitKeysList());
     // Each split key is the end of one range and the start of the next.
     long keyBytes = 2 * splitKeys.stream().mapToLong(ByteString::size).sum();
     metadata
         .getBudget()
         .checkCapacity(
-            splitKeys.size() + 1, keyBytes + options.getSerializedSize() + schema.size());
+            splitKeys.size() + 1, keyBytes + options.getSerializedSize() + countSchemaBytes(info));
     metadata
         .getBudget()
         .getServerBudget()
         .checkCapacity(ServerRangeBudget.estimateEmptyRangeBytes(splitKeys.size() + 1, keyBytes));
     checkCanAddTables(baseVersion);
-    Table table =
-        addTable(
-            TableInfo.newBuilder().setName(command.getName()).setOptions(options).setSchema(schema),
-            command.getToken());
+    Table table = addTable(info, command.getToken());
     assigner.createRanges(table, splitKeys);
     LOG.info("Created table '{}' with {} ranges", command.getName(), table.ranges.size());
     return table;
@@ -111,11 +111,26 @@ final class TableCommands {
     }
   }
 
-  static ByteString validateSchema(ByteString schema) throws RpcException {
+  /** Validates {@code schema} and {@code columnPrefixes}, and replaces both in {@code info}. */
+  static void setSchema(TableInfo.Builder info, ByteString schema, List<ByteString> columnPrefixes)
+      throws RpcException {
     requireValid(
         schema.size() <= MAX_SCHEMA_BYTES,
         "a schema of %d bytes exceeds the limit of %d".formatted(schema.size(), MAX_SCHEMA_BYTES));
-    return schema;
+    long prefixBytes = countPrefixBytes(columnPrefixes);
+    requireValid(
+        prefixBytes <= MAX_SCHEMA_BYTES,
+        "column_prefixes of %d bytes exceed the limit of %d"
+            .formatted(prefixBytes, MAX_SCHEMA_BYTES));
+    info.setSchema(schema).clearColumnPrefixes().addAllColumnPrefixes(columnPrefixes);
+  }
+
+  static long countSchemaBytes(TableInfoOrBuilder info) {
+    return info.getSchema().size() + countPrefixBytes(info.getColumnPrefixesList());
+  }
+
+  private static long countPrefixBytes(List<ByteString> columnPrefixes) {
+    return columnPrefixes.stream().mapToLong(CodedOutputStream::computeBytesSizeNoTag).sum();
   }
 
   private static List<ByteString> sortSplitKeys(List<ByteString> keys) throws RpcException {
@@ -268,6 +283,7 @@ final class TableCommands {
                 table.getInfo().toBuilder()
                     .clearOptions()
                     .clearSchema()
+                    .clearColumnPrefixes()
                     .clearUnpublished()
                     .setDropped(true)));
     List.copyOf(table.ranges).forEach(assigner::deleteRange);

@@ -1,8 +1,9 @@
 package io.rowshard.server.write;
 
-import io.netty.buffer.ByteBuf;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.client.CellCursor;
 import io.rowshard.protocol.client.CompoundMutation;
@@ -10,6 +11,8 @@ import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.ColumnFence;
 import io.rowshard.protocol.proto.TableInfo;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,34 +31,53 @@ final class WriteFences {
       if (version >= fence.getMinWriteVersion()) {
         break;
       }
-      byte[] prefix = fence.getColumnPrefix().toByteArray();
-      if (accessesColumnWithPrefix(mutation, Unpooled.wrappedBuffer(prefix))) {
+      ByteString prefix = fence.getColumnPrefix();
+      if (findColumn(mutation, column -> column.startsWith(prefix)) != null) {
         return "the columns with prefix '%s' have been deleted from the schema of table '%s'"
-            .formatted(Keys.escapeBytes(prefix), table.getName());
+            .formatted(Keys.escapeBytes(prefix.toByteArray()), table.getName());
       }
     }
-    return null;
+    // An earlier version may be that of a dropped table of the same name, whose fences are gone.
+    return version < table.getMapVersion() ? findSchemaDenial(table, mutation) : null;
   }
 
-  private static boolean accessesColumnWithPrefix(MutationView mutation, ByteBuf prefix) {
+  private static @Nullable String findSchemaDenial(TableInfo table, MutationView mutation) {
+    List<ByteString> prefixes = table.getColumnPrefixesList();
+    if (prefixes.isEmpty()) {
+      return null;
+    }
+    // A step that deletes from the whole row has an empty column.
+    ByteString deniedColumn =
+        findColumn(
+            mutation, column -> !column.isEmpty() && !Iterables.any(prefixes, column::startsWith));
+    return deniedColumn == null
+        ? null
+        : "column '%s' has no family in the schema of table '%s'"
+            .formatted(Keys.escapeBytes(deniedColumn.toByteArray()), table.getName());
+  }
+
+  /** Returns the first column that {@code mutation} changes or tests and {@code filter} accepts. */
+  private static @Nullable ByteString findColumn(
+      MutationView mutation, Predicate<ByteString> filter) {
     if (mutation.getType() == MutationType.COMPOUND) {
       CompoundMutation compound = mutation.getCompound();
       return Stream.concat(
               Stream.ofNullable(compound.check()).map(CompoundMutation.Check::column),
               compound.steps().stream().map(CompoundMutation.Step::column))
-          .map(Unpooled::wrappedBuffer)
-          .anyMatch(column -> hasPrefix(column, 0, column.readableBytes(), prefix));
+          .map(UnsafeByteOperations::unsafeWrap)
+          .filter(filter)
+          .findFirst()
+          .orElse(null);
     }
     for (CellCursor cells = mutation.openCells(); cells.next(); ) {
-      if (hasPrefix(cells.getBuffer(), cells.getNameOffset(), cells.getNameLength(), prefix)) {
-        return true;
+      ByteString column =
+          UnsafeByteOperations.unsafeWrap(
+              ByteBufUtil.getBytes(
+                  cells.getBuffer(), cells.getNameOffset(), cells.getNameLength()));
+      if (filter.test(column)) {
+        return column;
       }
     }
-    return false;
-  }
-
-  private static boolean hasPrefix(ByteBuf buffer, int offset, int length, ByteBuf prefix) {
-    return length >= prefix.readableBytes()
-        && ByteBufUtil.equals(buffer, offset, prefix, 0, prefix.readableBytes());
+    return null;
   }
 }

@@ -101,13 +101,20 @@ public final class AsyncAdmin {
 
   public CompletableFuture<Void> createTable(
       String table, List<byte[]> splitKeys, TableOptions options) {
-    return createTable(table, splitKeys, options, ByteString.EMPTY);
+    return createTable(table, splitKeys, options, ByteString.EMPTY, List.of());
   }
 
   public CompletableFuture<Void> createTable(
-      String table, List<byte[]> splitKeys, TableOptions options, ByteString schema) {
+      String table,
+      List<byte[]> splitKeys,
+      TableOptions options,
+      ByteString schema,
+      List<ByteString> columnPrefixes) {
     AdminRequest.CreateTable.Builder command =
-        AdminRequest.CreateTable.newBuilder().setName(table).setSchema(schema);
+        AdminRequest.CreateTable.newBuilder()
+            .setName(table)
+            .setSchema(schema)
+            .addAllColumnPrefixes(columnPrefixes);
     splitKeys.stream()
         .map(ByteString::copyFrom)
         .sorted(ByteString.unsignedLexicographicalComparator())
