@@ -42,7 +42,7 @@ final class UpgradeDataset {
 
   private UpgradeDataset() {}
 
-  /** Writes the dataset to the empty cluster whose bootstrap servers are the only argument. */
+  /** Writes the dataset to the empty cluster whose bootstrap servers are the first argument. */
   public static void main(String[] arguments) {
     try (RowshardClient client = RowshardClient.connect(arguments[0])) {
       Admin admin = client.admin();
