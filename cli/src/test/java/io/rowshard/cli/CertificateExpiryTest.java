@@ -45,6 +45,8 @@ final class CertificateExpiryTest {
               .orElseThrow();
       checkReloadDuringArchiveCreation(cluster, coordinator);
 
+      // The nodes must open their connections with the certificate that then expires.
+      Instant expiry = issueNodeCertificate(Duration.ofSeconds(30));
       List<String> flags = List.of("--tls-dir=" + directory.resolve("tls/expiring"));
       coordinator.kill();
       coordinator.start(Map.of(), flags);
@@ -58,10 +60,6 @@ final class CertificateExpiryTest {
         client.admin().moveRange("t", ROW_KEY, address);
         assertThat(listProblems(client)).noneMatch(problem -> problem.contains("certificate"));
 
-        // The validity starts after the setup, so that only a reload must fit into it.
-        Instant expiry = issueNodeCertificate(Duration.ofSeconds(20));
-        waitForReload(coordinator, expiry);
-        waitForReload(server, expiry);
         assertThat(
                 Polling.waitUntil(
                     TIMEOUT,

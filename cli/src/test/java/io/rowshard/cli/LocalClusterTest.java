@@ -105,7 +105,7 @@ final class LocalClusterTest {
       assertThat(otherRack.error()).contains("would still have no quorum");
       assertThat(cluster.findActiveCoordinator()).isEmpty();
       CommandResult declaration =
-          runCommand("declare-lost", "--rack=rack-0", "--yes", "--timeout=15s", servers);
+          runCommand("declare-lost", "--rack=rack-0", "--yes", "--timeout=5s", servers);
 
       assertThat(declaration.exitCode()).as(declaration.error()).isZero();
       assertThat(incrementCounter(cluster)).isEqualTo(2);
@@ -120,7 +120,7 @@ final class LocalClusterTest {
     assertThat(cluster.getServers().get(0).findProcess()).isEmpty();
   }
 
-  /** Repeats a command that must fail, because a slow machine may miss its short timeouts. */
+  /** Repeats a command that must fail, while a slow machine misses its short timeouts. */
   private static CommandResult repeatUntilError(String expectedError, Object... arguments)
       throws IOException {
     List<CommandResult> results = new ArrayList<>();
@@ -130,7 +130,8 @@ final class LocalClusterTest {
           CommandResult result = runCommand(arguments);
           assertThat(result.exitCode()).as(result.output()).isNotZero();
           results.add(result);
-          return result.error().contains(expectedError);
+          return result.error().contains(expectedError)
+              || !result.error().contains("delivery_timeout_ms");
         });
     return results.get(results.size() - 1);
   }

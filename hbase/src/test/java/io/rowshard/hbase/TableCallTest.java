@@ -500,6 +500,19 @@ final class TableCallTest {
   }
 
   @Test
+  void graphBatchWithADeleteOfAnOversizedColumnSavesItsPut() throws Exception {
+    Table table = createGraphTable();
+
+    table.batch(
+        List.of(
+            new Put(KEY).addColumn(FAMILY, QUALIFIER, 1, KEY),
+            new Delete(QUALIFIER).addColumns(FAMILY, new byte[1_100], 1)),
+        new Object[2]);
+
+    assertThat(table.get(new Get(KEY)).getValue(FAMILY, QUALIFIER)).isEqualTo(KEY);
+  }
+
+  @Test
   void putAcceptsACellWhoseFamilyIsASliceOfAnArray() throws IOException {
     Table table = createTable(family -> family);
     Cell cell =

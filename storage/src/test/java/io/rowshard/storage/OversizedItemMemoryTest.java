@@ -4,19 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.EntryCursor;
+import io.rowshard.storage.run.ReadQueue;
 import java.lang.reflect.Field;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The pools are those of a server with {@code memory=256MiB}, and each cell exceeds them. */
 class OversizedItemMemoryTest {
   private final StoreFixture fixture =
       new StoreFixture(1, StorageConfig.forMemory((256 << 20) / 12));
+  private final Set<ReadQueue> exceededPools = new HashSet<>();
 
   @Test
   void atMostOnePoolExceedsItsCapacity() {
@@ -74,13 +77,19 @@ class OversizedItemMemoryTest {
     assertThat(((EntryCursor) readField(record, "entries")).getValue().getArray().length).isZero();
   }
 
+  /** A pool counts until it is empty, because an item that yields its excess keeps its cell. */
   private long countExceededPools() {
     EngineContext context = (EngineContext) readField(fixture.engine, "context");
-    return Stream.of(context.multiPageReads(), context.flushedRows(), context.mergedRows())
-        .filter(
-            pool ->
-                (Long) readField(pool, "reservedBytes") > (Long) readField(pool, "capacityBytes"))
-        .count();
+    for (ReadQueue pool :
+        List.of(context.multiPageReads(), context.flushedRows(), context.mergedRows())) {
+      long reservedBytes = (Long) readField(pool, "reservedBytes");
+      if (reservedBytes > (Long) readField(pool, "capacityBytes")) {
+        exceededPools.add(pool);
+      } else if (reservedBytes == 0) {
+        exceededPools.remove(pool);
+      }
+    }
+    return exceededPools.size();
   }
 
   private static Object readField(Object instance, String name) {

@@ -1,6 +1,5 @@
 package io.rowshard.testing.history;
 
-import com.google.common.collect.RangeSet;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.testing.history.ReadOperation.ReturnedRow;
 import io.rowshard.testing.history.Violation.Kind;
@@ -24,15 +23,15 @@ final class HistoryChecker {
   private final List<WriteOperation> writes;
   private final List<ReadOperation> reads;
   private final List<Violation> violations;
-  private final RangeSet<Long> wrongClockPeriods;
+  private final ClockErrors clockErrors;
   private final NavigableMap<RowId, RowHistory> rows = new TreeMap<>();
 
   HistoryChecker(
       List<WriteOperation> writes,
       List<ReadOperation> reads,
       List<Violation> violations,
-      RangeSet<Long> wrongClockPeriods) {
-    this.wrongClockPeriods = wrongClockPeriods;
+      ClockErrors clockErrors) {
+    this.clockErrors = clockErrors;
     this.writes = writes;
     this.reads = reads;
     this.violations = new ArrayList<>(violations);
@@ -118,7 +117,7 @@ final class HistoryChecker {
       } else {
         new AccumulatorChecker(row).check();
       }
-      row.checkDeadlines(wrongClockPeriods);
+      row.checkDeadlines(clockErrors);
     } catch (ViolationException e) {
       Violation violation = e.getViolation();
       String operations = violations.size() < MAX_DESCRIBED_ROWS ? row.describeOperations() : "";

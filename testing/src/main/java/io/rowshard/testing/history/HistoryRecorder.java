@@ -1,8 +1,6 @@
 package io.rowshard.testing.history;
 
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.testing.history.ReadOperation.ReturnedRow;
 import java.time.Duration;
@@ -30,7 +28,7 @@ public final class HistoryRecorder {
   private final List<Violation> violations = new ArrayList<>();
   private final List<Session> sessions = new ArrayList<>();
   private final List<SlowCall> slowCalls = new ArrayList<>();
-  private final RangeSet<Long> wrongClockPeriods = TreeRangeSet.create();
+  private final ClockErrors clockErrors = new ClockErrors();
   private long nextTick;
   private long savedWriteCount;
 
@@ -57,7 +55,7 @@ public final class HistoryRecorder {
                         Duration.ofNanos(session.outcomeTimeoutNanos))));
       }
     }
-    return new HistoryChecker(writes, reads, allViolations, wrongClockPeriods).check();
+    return new HistoryChecker(writes, reads, allViolations, clockErrors).check();
   }
 
   /**
@@ -65,12 +63,16 @@ public final class HistoryRecorder {
    * until {@link #recordCorrectClocks}.
    */
   public synchronized void recordWrongClocks() {
-    wrongClockPeriods.add(Range.atLeast(getElapsedNanos()));
+    clockErrors.startPeriod(getElapsedNanos());
   }
 
-  /** Records that the cluster time is correct again. */
-  public synchronized void recordCorrectClocks() {
-    wrongClockPeriods.remove(Range.greaterThan(getElapsedNanos()));
+  /**
+   * Records that all servers and clients have the correct cluster time again.
+   *
+   * @param maxLead the most that it may have been ahead, which deadlines and timestamps retain
+   */
+  public synchronized void recordCorrectClocks(Duration maxLead) {
+    clockErrors.endPeriod(getElapsedNanos(), maxLead.toNanos());
   }
 
   /** Records that all clients were paused for the {@code duration} that ends now. */
@@ -87,7 +89,7 @@ public final class HistoryRecorder {
 
   /** {@code clockNanos} is a reading of this recorder's clock. */
   synchronized boolean wereClocksCorrectSince(long clockNanos) {
-    return !wrongClockPeriods.intersects(Range.atLeast(clockNanos - originNanos));
+    return !clockErrors.mayAffectTimestampsSince(clockNanos - originNanos);
   }
 
   synchronized Session openSession(Duration deliveryTimeout, Duration schedulingMargin) {

@@ -42,12 +42,15 @@ final class LogicalWrite {
   }
 
   /** Returns the time after which no call can take effect. */
-  long getDeadlineNanos() {
-    return DEADLINE_SLACK_NANOS
-        + candidates.stream()
-            .mapToLong(call -> call.returnNanos + call.session.deliveryTimeoutNanos)
-            .max()
-            .orElse(0);
+  long getDeadlineNanos(ClockErrors clockErrors) {
+    long deadlineNanos = 0;
+    for (WriteOperation call : candidates) {
+      long endNanos = call.computeTimeoutEndNanos();
+      deadlineNanos =
+          Math.max(
+              deadlineNanos, endNanos + clockErrors.getMaxLeadNanos(call.startNanos, endNanos));
+    }
+    return deadlineNanos + DEADLINE_SLACK_NANOS;
   }
 
   boolean isSaved() {

@@ -1,15 +1,11 @@
 package io.rowshard.testing.history;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import io.rowshard.testing.history.Violation.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -100,32 +96,33 @@ final class RowHistory {
   /**
    * Checks that no write becomes visible after a read that began after its deadline has missed it.
    *
-   * @param wrongClockPeriods excuse a write only if they overlap the time from its first call until
-   *     it is observed
+   * @param clockErrors excuse a write only if the time was wrong between those two reads
    */
-  void checkDeadlines(RangeSet<Long> wrongClockPeriods) throws ViolationException {
+  void checkDeadlines(ClockErrors clockErrors) throws ViolationException {
     for (LogicalWrite write : getWrites()) {
-      long deadlineNanos = write.getDeadlineNanos();
-      Optional<Observation> miss =
-          observations.stream()
-              .filter(each -> each.operation() instanceof ReadOperation)
-              .filter(each -> each.operation().startNanos > deadlineNanos)
-              .filter(each -> !each.state().containsWrite(write.getIndex()))
-              .min(Comparator.comparingLong(each -> each.operation().endTick));
-      long missTick = miss.map(each -> each.operation().endTick).orElse(Operation.NEVER);
-      for (Observation observation : observations) {
-        if (observation.operation().startTick > missTick
-            && observation.state().containsWrite(write.getIndex())
-            && !wrongClockPeriods.intersects(
-                Range.closed(
-                    write.candidates.get(0).startNanos, observation.operation().endNanos))) {
-          throw new ViolationException(
-              Kind.LATE_WRITE,
-              "%s is absent after its deadline from %s, but visible to %s",
-              write,
-              miss.orElseThrow(),
-              observation);
+      long deadlineNanos = write.getDeadlineNanos(clockErrors);
+      for (Observation miss : observations) {
+        if (miss.operation() instanceof ReadOperation
+            && miss.operation().startNanos > deadlineNanos
+            && !miss.state().containsWrite(write.getIndex())) {
+          checkAbsenceAfter(miss, write, clockErrors);
         }
+      }
+    }
+  }
+
+  private void checkAbsenceAfter(Observation miss, LogicalWrite write, ClockErrors clockErrors)
+      throws ViolationException {
+    for (Observation later : observations) {
+      if (later.operation().startTick > miss.operation().endTick
+          && later.state().containsWrite(write.getIndex())
+          && clockErrors.wasTimeCorrect(miss.operation().startNanos, later.operation().endNanos)) {
+        throw new ViolationException(
+            Kind.LATE_WRITE,
+            "%s is absent after its deadline from %s, but visible to %s",
+            write,
+            miss,
+            later);
       }
     }
   }

@@ -28,6 +28,13 @@ final class WriteOperation extends Operation {
     this.returnNanos = startNanos;
   }
 
+  /** Returns the latest end of the delivery timeout, which includes the time that a call blocks. */
+  long computeTimeoutEndNanos() {
+    long runningNanos = session.computeRunningNanos(startNanos, returnNanos);
+    return returnNanos
+        + Math.min(session.deliveryTimeoutNanos, session.outcomeTimeoutNanos - runningNanos);
+  }
+
   @Override
   public String toString() {
     return "write %d (%s) %s %s%s%s"

@@ -219,7 +219,8 @@ final class FaultRun implements AutoCloseable {
 
   /** Waits until every range answers a read, which takes a working log, and writes are saved. */
   void waitUntilAvailable() {
-    Waits.retryUntilSuccess(
+    Waits.retryUntilSuccessWithin(
+        Waits.RECOVERY_TIMEOUT,
         "every range answers a get",
         () -> {
           cluster.checkNoProcessFailed();

@@ -1,5 +1,6 @@
 package io.rowshard.testing.process;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.client.RowshardException;
 import java.time.Duration;
@@ -11,6 +12,9 @@ import java.util.function.Supplier;
 public final class Waits {
   /** A condition that takes longer is taken to be unreachable, even on an overloaded machine. */
   public static final Duration LIVENESS_TIMEOUT = Duration.ofMinutes(3);
+
+  /** How long a range may stay unavailable while the cluster is able to recover it (P5). */
+  static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -53,6 +57,19 @@ public final class Waits {
           call.run();
           return true;
         });
+  }
+
+  /**
+   * Like {@link #retryUntilSuccess}, but {@code call} must have returned within {@code timeout}.
+   */
+  static void retryUntilSuccessWithin(Duration timeout, String description, Runnable call) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    retryUntilSuccess(description, call);
+    Duration elapsed = stopwatch.elapsed();
+    if (elapsed.compareTo(timeout) > 0) {
+      throw new AssertionError(
+          "it took %s, over timeout=%s, until %s".formatted(elapsed, timeout, description));
+    }
   }
 
   public static void sleep(Duration duration) {

@@ -1,11 +1,14 @@
 package io.rowshard.testing.simulation;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.HistoryRecorder;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Moves wall clocks. An error of any size is allowed on clients and on a minority of the cluster's
@@ -22,6 +25,12 @@ final class ClockFaults {
   private final Multiset<String> wrongMachines = HashMultiset.create();
   private int largeErrorCount;
   private boolean wereMostClocksCorrect = true;
+  private boolean mayClusterTimeBeWrong;
+
+  /** The sum of each machine's present small errors that are forward. */
+  private final Map<String, Duration> leadsByMachine = new HashMap<>();
+
+  private Duration maxLead = Duration.ZERO;
   private final HistoryRecorder recorder;
 
   /** All present servers of {@code cluster} must have registered. */
@@ -48,6 +57,20 @@ final class ClockFaults {
     return wereMostClocksCorrect;
   }
 
+  /** Returns the most that the cluster time may have been ahead. */
+  Duration getMaxClusterTimeLead() {
+    return wereMostClocksCorrect ? Duration.ZERO : maxLead;
+  }
+
+  /**
+   * Resumes the checks of deadlines and timestamps after an error of most clocks. Requires that all
+   * clocks have been correct for {@link #READING_LIFETIME}, and each client had a reply after that.
+   */
+  void recordCorrectClusterTime() {
+    mayClusterTimeBeWrong = false;
+    recorder.recordCorrectClocks(getMaxClusterTimeLead());
+  }
+
   /** Most clocks running ahead may cause refusals for as long, so forward jumps are the smaller. */
   void injectSmallError(SimulatedMachine machine, Duration duration) {
     Duration error =
@@ -67,8 +90,8 @@ final class ClockFaults {
     jumpAllClocks(setback.negated());
     action.run();
     jumpAllClocks(setback);
-    if (wereMostClocksCorrect) {
-      recorder.recordCorrectClocks();
+    if (!mayClusterTimeBeWrong) {
+      recordCorrectClusterTime();
     }
   }
 
@@ -81,7 +104,7 @@ final class ClockFaults {
       FaultType type, SimulatedMachine machine, Duration error, Duration duration) {
     Node node = cluster.findNode(machine.getHost());
     if (node == null
-        || tryAdmitError(node.getMachineName(), type == FaultType.WRONG_CLOCK, duration)) {
+        || tryAdmitError(node.getMachineName(), type == FaultType.WRONG_CLOCK, error, duration)) {
       schedule.recordFault(
           type, "machine=%s error=%s duration=%s".formatted(machine, error, duration));
       cluster.jumpWallClock(machine, error);
@@ -89,7 +112,8 @@ final class ClockFaults {
     }
   }
 
-  private boolean tryAdmitError(String machineName, boolean isLarge, Duration duration) {
+  private boolean tryAdmitError(
+      String machineName, boolean isLarge, Duration error, Duration duration) {
     int wrongCount =
         wrongMachines.elementSet().size() + (wrongMachines.contains(machineName) ? 0 : 1);
     if (2L * wrongCount >= minVoterCount) {
@@ -97,17 +121,20 @@ final class ClockFaults {
         return false;
       }
       wereMostClocksCorrect = false;
-      // Ranges and clients can retain a wrong time after the clocks are corrected.
+      mayClusterTimeBeWrong = true;
       recorder.recordWrongClocks();
     }
     wrongMachines.add(machineName);
     largeErrorCount += isLarge ? 1 : 0;
+    Duration lead = isLarge || error.isNegative() ? Duration.ZERO : error;
+    maxLead = Comparators.max(maxLead, leadsByMachine.merge(machineName, lead, Duration::plus));
     cluster
         .getSimulation()
         .schedule(
             duration.plus(READING_LIFETIME),
             () -> {
               wrongMachines.remove(machineName);
+              leadsByMachine.merge(machineName, lead, Duration::minus);
               largeErrorCount -= isLarge ? 1 : 0;
             });
     return true;

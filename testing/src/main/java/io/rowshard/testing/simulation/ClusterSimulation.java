@@ -1,7 +1,9 @@
 package io.rowshard.testing.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.rowshard.testing.history.ViolationError.checkInvariant;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.protocol.Limits;
@@ -12,6 +14,7 @@ import io.rowshard.testing.bytecode.MeteredThread;
 import io.rowshard.testing.history.CheckReport;
 import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.HistoryRecorder;
+import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.history.Workload;
 import io.rowshard.testing.history.WorkloadClient;
 import io.rowshard.testing.history.WorkloadConfig;
@@ -39,6 +42,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +59,12 @@ public final class ClusterSimulation {
   private static final int PROBE_REQUEST_COUNT = 25;
   private static final int LASTING_FAULT_ROUND_COUNT = 4;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Exceeds the longest delivery timeout of a client, and the 2 s of invariant I8. */
+  private static final Duration LATE_WRITE_DELAY = Duration.ofSeconds(33);
+
+  /** Three holders of a log, and one server that is being decommissioned. */
+  private static final int MIN_HEALTHY_SERVER_COUNT = 4;
 
   /** Covers two forward clock jumps, for whose length a range may refuse writes. */
   private static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(3);
@@ -127,7 +137,13 @@ public final class ClusterSimulation {
     operator.pollStatus();
     runFaultyLoad();
     verifyLiveness();
-    faults.deliverExpiredFrames();
+    if (faults.getClockFaults().wereMostClocksCorrect()) {
+      faults.deliverExpiredFrames();
+    } else {
+      waitForCorrectClusterTime();
+      faults.deliverExpiredFrames();
+      deliverLateWrites();
+    }
     if (choices.isChosen(0.3)) {
       verifyLivenessDuringLastingFault();
     }
@@ -147,15 +163,16 @@ public final class ClusterSimulation {
       cluster.waitUntilAbsent(this::findFileProblem, FILE_MAINTENANCE_TIMEOUT);
       cluster.waitUntilAbsent(this::findLeak, RECOVERY_TIMEOUT);
     }
-    repeatUntilSuccessful(
-        "a full scan", clients.subList(0, 1), client -> client.getWorkloadClient().readAllRows());
+    readAllRows();
     verifyTableWorkloads();
     if (choices.isChosen(0.2)) {
       runBurst();
     }
     verifyHistory();
     if (choices.isChosen(0.3)) {
-      verifyIsolation();
+      verifyIsolation(/* faultCount= */ 1);
+    } else if (choices.isChosen(0.5)) {
+      verifyIsolation(/* faultCount= */ 2);
     }
     cluster.verifyStepsAreBounded(cluster.getTimeSlice().plus(MAX_SLICE_OVERRUN));
     cluster.getCounts().add("simulation.events", simulation.getEventCount());
@@ -299,39 +316,96 @@ public final class ClusterSimulation {
     } while (recorder.getSavedWriteCount() < MIN_SAVED_WRITE_COUNT);
   }
 
+  /** The scan shows which writes are absent, so that none of them can apply later unnoticed. */
+  private void waitForCorrectClusterTime() {
+    cluster.getCounts().increment("check.corrected_clocks");
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+    verifyLiveness();
+    faults.getClockFaults().recordCorrectClusterTime();
+    simulation.runFor(Duration.ofMillis(1));
+    readAllRows();
+  }
+
+  /** Delivers new writes after their deadlines, and after a scan has missed them. */
+  private void deliverLateWrites() {
+    Runnable delivery = faults.holdRequestsOfCrashedWriter(PROBE_REQUEST_COUNT);
+    simulation.runFor(LATE_WRITE_DELAY.plus(faults.getClockFaults().getMaxClusterTimeLead()));
+    readAllRows();
+    delivery.run();
+    verifyLiveness();
+  }
+
+  private void readAllRows() {
+    repeatUntilSuccessful(
+        "a full scan", clients.subList(0, 1), client -> client.getWorkloadClient().readAllRows());
+  }
+
   /** Waits for all replicas, and returns a server that the cluster can lose, or null. */
   private @Nullable Node chooseRedundantServer() {
     cluster.waitUntilAbsent(operator::findReplicationProblem, FILE_MAINTENANCE_TIMEOUT);
-    // Three servers must remain beside the faulty one and one that is being decommissioned.
     Node server = choices.chooseElement(cluster.getServers());
-    return cluster.getServers().size() >= 5 && faults.getDiskFaults().canLoseServer(server)
+    return cluster.getServers().size() > MIN_HEALTHY_SERVER_COUNT
+            && faults.getDiskFaults().canLoseServer(server)
         ? server
         : null;
   }
 
-  /** Must be the last phase, because its fault is not repaired. */
-  private void verifyIsolation() {
+  /** Must be the last phase, because its faults, each on another server, are not repaired. */
+  private void verifyIsolation(int faultCount) {
     IsolationChecker checker = new IsolationChecker(cluster);
-    Node server = chooseRedundantServer();
-    // Every log needs the only server of a second rack, so no range would be healthy.
-    if (server == null || cluster.getMetadata().isRequiredForSecondRack(server)) {
+    Node firstServer = chooseRedundantServer();
+    if (firstServer == null
+        || cluster.getServers().size() < MIN_HEALTHY_SERVER_COUNT + faultCount) {
       return;
     }
+    List<Node> servers =
+        Stream.iterate(firstServer, previous -> choices.chooseElement(cluster.getServers()))
+            .distinct()
+            .limit(faultCount)
+            .toList();
+    // Every log needs a server of the second rack, so no range would be healthy.
+    if (cluster.getMetadata().isRequiredForSecondRack(servers)) {
+      return;
+    }
+    cluster.getCounts().increment("check.isolation.fault_count_" + faultCount);
+    checker.verifyHealthyRanges(servers, servers.stream().map(this::injectFinalFault).toList());
+  }
+
+  /** Returns the fault's name. */
+  private String injectFinalFault(Node server) {
     if (choices.isChosen(0.2)) {
       LOG.info("Checking isolation from the killed server={}", server);
       server.kill();
-      checker.verifyHealthyRanges(server, FaultType.SERVER_KILL.name());
-    } else {
-      LastingFault fault = choices.chooseElement(List.of(LastingFault.values()));
-      LOG.info("Checking isolation from fault={} server={}", fault, server);
-      Runnable unusedRepair = fault.inject(cluster, server);
-      checker.verifyHealthyRanges(server, fault.name());
+      return FaultType.SERVER_KILL.name();
     }
+    LastingFault fault = choices.chooseElement(List.of(LastingFault.values()));
+    LOG.info("Checking isolation from fault={} server={}", fault, server);
+    Runnable unusedRepair = fault.inject(cluster, server);
+    return fault.name();
   }
 
-  /** Returns how long requests may keep failing once the ranges are open. */
+  /**
+   * Returns how long requests may keep failing once the ranges are open. A range may refuse writes
+   * for as long as the cluster time was ahead.
+   */
   private Duration getRequestRecoveryTimeout() {
-    return faults.getClockFaults().wereMostClocksCorrect() ? RECOVERY_TIMEOUT : CLIENT_TIMEOUT;
+    return Comparators.min(
+        CLIENT_TIMEOUT, RECOVERY_TIMEOUT.plus(faults.getClockFaults().getMaxClusterTimeLead()));
+  }
+
+  /** Repeats {@code attempt} until it reports no problem. A late success is a violation too. */
+  private void waitForRequests(String description, Supplier<@Nullable String> attempt) {
+    Duration timeout = getRequestRecoveryTimeout();
+    long startNanos = simulation.getNowNanos();
+    cluster.waitUntilAbsent(attempt, timeout);
+    Duration elapsed = Duration.ofNanos(simulation.getNowNanos() - startNanos);
+    checkInvariant(
+        elapsed.compareTo(timeout) <= 0,
+        Kind.NO_RECOVERY,
+        "%s succeeded only after %s, over timeout=%s",
+        description,
+        elapsed,
+        timeout);
   }
 
   private void verifyLivenessDuringLastingFault() {
@@ -341,7 +415,8 @@ public final class ClusterSimulation {
     }
     LastingFault fault = choices.chooseElement(List.of(LastingFault.values()));
     boolean fillsCluster =
-        fault == LastingFault.FULL_DISK && cluster.getMetadata().isRequiredForSecondRack(server);
+        fault == LastingFault.FULL_DISK
+            && cluster.getMetadata().isRequiredForSecondRack(List.of(server));
     LOG.info("Lasting fault {} server={}", fault, server);
     cluster.getCounts().increment("lasting_fault." + fault.name().toLowerCase(Locale.ROOT));
     Runnable repair = fault.inject(cluster, server);
@@ -405,10 +480,13 @@ public final class ClusterSimulation {
     simulation.runUntil(() -> !administrator.hasPendingCommands());
     ClientCore client =
         choices.isChosen(0.5) ? cluster.addDefaultClient("verifier") : clients.get(0).getCore();
+    // A purge first waits for the deadlines of the table's writes.
+    Duration timeout =
+        Comparators.min(CLIENT_TIMEOUT, getRequestRecoveryTimeout().plus(LATE_WRITE_DELAY));
     for (TableWorkload workload : tableWorkloads) {
       String problem =
           "the last requests of " + workload.getClass().getSimpleName() + " keep failing";
-      cluster.waitUntilAbsent(() -> workload.verifyTable(client) ? null : problem, CLIENT_TIMEOUT);
+      cluster.waitUntilAbsent(() -> workload.verifyTable(client) ? null : problem, timeout);
     }
   }
 
@@ -418,11 +496,11 @@ public final class ClusterSimulation {
     simulation.await(burst.createTable());
     ClientCore client = cluster.addDefaultClient("burst-client");
     cluster.waitUntilAbsent(
-        () -> burst.runBurst(client) ? null : "a burst of puts keeps failing", CLIENT_TIMEOUT);
+        () -> burst.runBurst(client) ? null : "a burst of puts keeps failing",
+        getRequestRecoveryTimeout());
   }
 
   private void verifyHistory() {
-
     CheckReport report = recorder.checkHistory();
     CheckReport.Statistics statistics = report.statistics();
     report.assertValid();
@@ -493,7 +571,8 @@ public final class ClusterSimulation {
       List<SimulatedClient> targets,
       Function<SimulatedClient, CompletableFuture<Boolean>> attempt) {
     List<SimulatedClient> remaining = new ArrayList<>(targets);
-    cluster.waitUntilAbsent(
+    waitForRequests(
+        description,
         () -> {
           List<CompletableFuture<Boolean>> results = remaining.stream().map(attempt).toList();
           for (int index = results.size() - 1; index >= 0; index--) {
@@ -508,7 +587,6 @@ public final class ClusterSimulation {
                       description,
                       remaining.get(0).getMachine(),
                       remaining.get(0).findLastFailure());
-        },
-        getRequestRecoveryTimeout());
+        });
   }
 }

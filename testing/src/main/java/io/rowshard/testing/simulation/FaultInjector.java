@@ -144,6 +144,21 @@ final class FaultInjector {
     }
   }
 
+  /**
+   * Crashes a writer while the network holds {@code requestCount} of its requests, and returns the
+   * action that delivers them. Runs the simulation.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
+  Runnable holdRequestsOfCrashedWriter(int requestCount) {
+    SimulatedClient client = choices.chooseElement(listClients(Role.WRITER));
+    frameFaults.put(client.getMachine(), new FrameFault(Verdict.HOLD, 1));
+    client.issueRequests(requestCount);
+    simulation.runFor(Duration.ofMillis(500));
+    frameFaults.remove(client.getMachine());
+    client.restart();
+    return () -> network.releaseHeldFrames(client.getMachine());
+  }
+
   /** Injects a fault, unless no server runs or it would exceed the fault model. */
   void injectFault(FaultType type) {
     List<Node> runningServers = listRunningServers();

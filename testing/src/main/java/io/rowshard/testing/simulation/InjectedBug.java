@@ -69,6 +69,9 @@ enum InjectedBug {
   UNREACHABLE_TABLE_NOT_FOUND,
   READ_RETRY_EXTENDS_DEADLINE,
   SLOW_SERVER_FILLS_BUFFER,
+  TWO_SLOW_SERVERS_FILL_BUFFER,
+  /** After a few failures, a client waits 50 s for its next attempt. */
+  LONG_OUTAGE_BACKOFF,
   WRONG_PARITY,
   SHARDS_IN_ONE_RACK,
   SHARD_NOT_PROTECTED,
@@ -250,11 +253,14 @@ enum InjectedBug {
               "client.internal.Operation",
               "startAttempt",
               "if (attemptCount == 1) extendDeadline();");
-      case SLOW_SERVER_FILLS_BUFFER ->
-          prependCode(
-              "client.internal.write.WriteRouter",
-              "routeWrite",
-              "for (java.util.Iterator all = sender.getServers().iterator(); $1.tableId == 0 && all.hasNext(); ) { if (((io.rowshard.client.internal.write.ServerQueue) all.next()).getOldestRequestNanos() < context.getNowNanos() - 100000000L) { ledger.fail($1, io.rowshard.client.ErrorCode.BUFFER_FULL, \"injected\"); return; } }");
+      case SLOW_SERVER_FILLS_BUFFER -> failWritesWithSlowServers(1);
+      case TWO_SLOW_SERVERS_FILL_BUFFER -> failWritesWithSlowServers(2);
+      case LONG_OUTAGE_BACKOFF ->
+          replaceUses(
+              "client.internal.RetrySchedule",
+              "recordRefusal",
+              "nextLong",
+              "$_ = $proceed($$); if (failureCount > 5) $_ = 50000000000L;");
       case WRONG_PARITY ->
           replaceUses("segment.format.ReedSolomon", "computeCoefficients", "gfInvertMatrix", "");
       case SHARDS_IN_ONE_RACK ->
@@ -289,6 +295,26 @@ enum InjectedBug {
               "respondAfterCommit",
               "$1.respond($2.apply(getCommittedVersion()));");
     };
+  }
+
+  private static Rewrite failWritesWithSlowServers(int serverCount) {
+    return prependCode(
+        "client.internal.write.WriteRouter",
+        "routeWrite",
+        """
+        {
+          int slowCount = 0;
+          for (java.util.Iterator all = sender.getServers().iterator(); $1.tableId == 0 && all.hasNext(); ) {
+            long sendNanos = ((io.rowshard.client.internal.write.ServerQueue) all.next()).getOldestRequestNanos();
+            if (sendNanos < context.getNowNanos() - 100000000L) slowCount++;
+          }
+          if (slowCount >= %d) {
+            ledger.fail($1, io.rowshard.client.ErrorCode.BUFFER_FULL, "injected");
+            return;
+          }
+        }
+        """
+            .formatted(serverCount));
   }
 
   private static Rewrite fenceOnly(String subListBounds) {

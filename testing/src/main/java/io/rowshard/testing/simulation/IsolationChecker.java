@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes to all ranges of a table through one client while one server is faulty. Every write to a
- * range that stays on another server must be saved in time.
+ * Writes to all ranges of a table through one client while some servers are faulty. Every write to
+ * a range that stays on another server must be saved in time.
  */
 final class IsolationChecker {
   private static final String TABLE = "isolation";
@@ -54,7 +54,9 @@ final class IsolationChecker {
   }
 
   /** Runs the simulation until every write has an outcome. */
-  void verifyHealthyRanges(Node faultyServer, String faultName) {
+  void verifyHealthyRanges(List<Node> faultyServers, List<String> faultNames) {
+    List<String> faultyHosts =
+        faultyServers.stream().map(server -> server.getMachine().getHost()).toList();
     List<CompletableFuture<Outcome>> writes = new ArrayList<>();
     for (int round = 0; round < ROUND_COUNT; round++) {
       writes.addAll(startWrites(/* isIncrement= */ round % 2 == 0));
@@ -67,15 +69,14 @@ final class IsolationChecker {
       if (range.getRangeId() == initialRange.getRangeId()
           && range.getEpoch() == initialRange.getEpoch()
           && metadata.isOpen(range)
-          && !faultyServer.getMachine().getHost().equals(metadata.findOwnerHost(range))) {
+          && !faultyHosts.contains(metadata.findOwnerHost(range))) {
         cluster.getCounts().increment("check.healthy_range_writes");
-
         checkInvariant(
             outcome.failure == null && outcome.latency.compareTo(MAX_LATENCY) <= 0,
             Kind.HEALTHY_RANGE_STALLED,
-            "with fault=%s on %s, a write to range=%d on %s had latency=%s failure=%s",
-            faultName,
-            faultyServer,
+            "with faults=%s on %s, a write to range=%d on %s had latency=%s failure=%s",
+            faultNames,
+            faultyServers,
             range.getRangeId(),
             metadata.findOwnerHost(range),
             outcome.latency,

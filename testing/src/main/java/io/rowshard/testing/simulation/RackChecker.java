@@ -74,10 +74,10 @@ final class RackChecker {
         racks);
   }
 
-  /** Returns whether every new file needs the server at {@code address} as its second rack. */
-  boolean isRequiredForSecondRack(String address) {
+  /** Returns whether every new file needs a server at {@code addresses} as its second rack. */
+  boolean isRequiredForSecondRack(List<String> addresses) {
     return availableRacks.size() == 2
-        && listLiveRacks(each -> isRemaining(each) && !each.getClientAddress().equals(address))
+        && listLiveRacks(each -> isRemaining(each) && !addresses.contains(each.getClientAddress()))
                 .size()
             == 1;
   }

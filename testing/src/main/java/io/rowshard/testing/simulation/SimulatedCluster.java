@@ -48,7 +48,7 @@ final class SimulatedCluster {
 
   private static final int CLIENT_PORT = 7400;
   static final int PEER_PORT = 7401;
-  private static final int COORDINATOR_PORT = 7500;
+  static final int COORDINATOR_PORT = 7500;
 
   /** Overrides of the production defaults. */
   record Settings(

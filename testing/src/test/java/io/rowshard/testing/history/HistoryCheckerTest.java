@@ -208,7 +208,7 @@ class HistoryCheckerTest {
     clock.addAndGet(Duration.ofSeconds(40).toNanos());
     readState();
     recorder.recordWrongClocks();
-    recorder.recordCorrectClocks();
+    recorder.recordCorrectClocks(Duration.ZERO);
     clock.incrementAndGet();
     readState(0);
     assertViolations();
@@ -219,6 +219,33 @@ class HistoryCheckerTest {
     readState(0, 1);
     clock.incrementAndGet();
     recorder.recordWrongClocks();
+    assertViolations(Kind.LATE_WRITE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 39, false", "0, 41, true", "20, 52, false", "20, 53, true"})
+  void correctedClocksExtendADeadlineOnlyByTheirLead(
+      long leadSeconds, long missSeconds, boolean isLate) {
+    recorder.recordWrongClocks();
+    completeWrite(clientA, 0, UNKNOWN);
+    clock.set(Duration.ofSeconds(39).toNanos());
+    readState();
+    recorder.recordCorrectClocks(Duration.ofSeconds(leadSeconds));
+    clock.set(Duration.ofSeconds(missSeconds).toNanos());
+    readState();
+    readState(0);
+    assertViolations(isLate ? new Kind[] {Kind.LATE_WRITE} : new Kind[0]);
+  }
+
+  @Test
+  void blockingOfACallDoesNotPermitALateWrite() {
+    WriteOperation write = startWrite(clientA, 0, RowWrite.Type.UPDATE);
+    clock.set(Duration.ofSeconds(29).toNanos());
+    recorder.recordReturn(write);
+    recorder.endWrite(write, UNKNOWN, null);
+    clock.set(Duration.ofSeconds(33).toNanos());
+    readState();
+    readState(0);
     assertViolations(Kind.LATE_WRITE);
   }
 

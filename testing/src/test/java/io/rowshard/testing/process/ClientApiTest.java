@@ -9,6 +9,7 @@ import static io.rowshard.testing.process.Fixtures.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.google.common.io.MoreFiles;
@@ -381,7 +382,7 @@ class ClientApiTest {
         Waits.waitForValue(
             "a client closes without a retry",
             () ->
-                Optional.of(writeLingeringRowsAndClose())
+                Optional.of(assertDoesNotThrow(this::writeLingeringRowsAndClose))
                     .filter(each -> each.getRetriedRowCount() == 0));
 
     assertThat(metrics.getWriteRequestCount()).isBetween(1L, 3L);

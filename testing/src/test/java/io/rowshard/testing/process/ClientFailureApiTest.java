@@ -8,6 +8,7 @@ import static io.rowshard.testing.process.NetworkFaults.selectRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.rowshard.cli.LocalNode;
 import io.rowshard.client.Append;
@@ -115,7 +116,7 @@ class ClientFailureApiTest {
     // On a slow machine, an increment may reach the server only after its deadline.
     Waits.waitUntil(
         "an increment is saved without a reply",
-        () -> resolveIncrementWithoutReply() == WriteStatus.SAVED);
+        () -> assertDoesNotThrow(this::resolveIncrementWithoutReply) == WriteStatus.SAVED);
   }
 
   /** Checks the resolved status against the counter, which must be absent before the call. */

@@ -3,7 +3,6 @@ package io.rowshard.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.primitives.Ints;
 import io.rowshard.client.ErrorCode;
@@ -42,8 +41,21 @@ class SnapshotMemoryScenarioTest {
 
   @Test
   void snapshotsAreRefusedBeforeTheirRangesExceedTheServersMemory() {
-    List<byte[]> splitKeys =
-        IntStream.range(1, 100).mapToObj(index -> new byte[] {(byte) index}).toList();
+    assertThat(createSnapshots(scenario, 100)).isLessThan(SERVER_COUNT * MEMORY_BYTES);
+  }
+
+  @Test
+  void snapshotsAreRefusedBeforeTheirRangesExceedTheDefaultBudget() {
+    Scenario defaults =
+        new Scenario(
+            1, Collections.nCopies(SERVER_COUNT, ""), server -> server.memoryBytes(256 << 20));
+
+    assertThat(createSnapshots(defaults, 1_600)).isLessThan((SERVER_COUNT - 1) * (24L << 20));
+  }
+
+  /** Requests 16 snapshots of a new table, and returns the least heap that all ranges take. */
+  private static long createSnapshots(Scenario scenario, int rangeCount) {
+    List<byte[]> splitKeys = IntStream.range(1, rangeCount).mapToObj(Ints::toByteArray).toList();
     scenario.simulation.await(scenario.getAdmin().createTable("source", splitKeys));
 
     for (int index = 0; index < 16; index++) {
@@ -61,7 +73,6 @@ class SnapshotMemoryScenarioTest {
       }
     }
 
-    long rangeBytes = MIN_RANGE_HEAP_BYTES * scenario.cluster.getMetadata().getRanges().size();
-    assertSoftly(softly -> softly.assertThat(rangeBytes).isLessThan(SERVER_COUNT * MEMORY_BYTES));
+    return MIN_RANGE_HEAP_BYTES * scenario.cluster.getMetadata().getRanges().size();
   }
 }

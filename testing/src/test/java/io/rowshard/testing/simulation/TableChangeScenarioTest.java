@@ -74,14 +74,13 @@ final class TableChangeScenarioTest {
     scenario = new Scenario(seed);
     simulation = scenario.simulation;
     owner = scenario.getOwner();
-    admin = connectAdmin();
+    admin = connectAdmin("admin", scenario.cluster.getServers());
   }
 
-  private AsyncAdmin connectAdmin() {
-    SimulatedProcess process = simulation.addMachine("admin").startProcess();
+  private AsyncAdmin connectAdmin(String host, List<Node> bootstrapServers) {
+    SimulatedProcess process = simulation.addMachine(host).startProcess();
     ClientConfig.Builder config = ClientConfig.builder().deliveryTimeout(Duration.ofSeconds(110));
-    return SimulatedCluster.createClient(
-            process, scenario.cluster.getServers(), config, ClientTuning.defaults())
+    return SimulatedCluster.createClient(process, bootstrapServers, config, ClientTuning.defaults())
         .getAdmin();
   }
 
@@ -277,9 +276,24 @@ final class TableChangeScenarioTest {
     simulation.runFor(Duration.ofSeconds(1));
     incrementWithKey();
     partitionOwnerAtAlteration();
-    CompletableFuture<Void> alter = admin.alterTable(TABLE, LONG_OPTIONS);
+    verifyNothingExpiresDuring(admin.alterTable(TABLE, LONG_OPTIONS));
+  }
+
+  @Test
+  void ownerPartitionedBeforeTheAlterationExpiresNothingThatNewOptionsKeep() {
+    simulation.await(admin.alterTable(TABLE, SHORT_OPTIONS));
+    simulation.runFor(Duration.ofSeconds(1));
+    incrementWithKey();
+    injectFault(Fault.PARTITION);
+    // The owner could not forward the command before the cell expires.
+    AsyncAdmin otherAdmin = connectAdmin("other-admin", List.of(scenario.findOtherServer()));
+    verifyNothingExpiresDuring(otherAdmin.alterTable(TABLE, LONG_OPTIONS));
+  }
+
+  private void verifyNothingExpiresDuring(CompletableFuture<Void> alter) {
     simulation.runFor(Duration.ofSeconds(5));
 
+    assertThat(scenario.getOwner()).isEqualTo(owner);
     assertThat(alter).as("the owner has not confirmed the new options").isNotDone();
     assertThat(simulation.await(scenario.client.get(TABLE, KEY))).isPresent();
     simulation.await(alter);

@@ -1,0 +1,55 @@
+package io.rowshard.testing.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.ElectionRequest;
+import io.rowshard.protocol.rpc.ClusterNetwork;
+import io.rowshard.protocol.rpc.RpcChannel;
+import java.time.Duration;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+/** Real servers produce the counts for which {@code IsolationMonitorTest} expects a resignation. */
+@ForEachSeed
+final class ReachabilityScenarioTest {
+  private final Scenario scenario;
+
+  ReachabilityScenarioTest(long seed) {
+    scenario = new Scenario(seed, Collections.nCopies(4, ""));
+  }
+
+  @Test
+  void standbyCountsAllServersIfHalfOfThemMissTheActiveCoordinator() {
+    Node active = requireNonNull(scenario.cluster.findActiveCoordinator());
+    for (Node server : scenario.cluster.getServers().subList(0, 2)) {
+      scenario.network.block(server.getMachine(), active.getMachine());
+      scenario.network.block(active.getMachine(), server.getMachine());
+    }
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+
+    for (int pollIndex = 0; pollIndex < 10; pollIndex++) {
+      for (Node coordinator : scenario.cluster.getCoordinators()) {
+        assertThat(countCallingServers(coordinator)).isEqualTo(coordinator.equals(active) ? 2 : 4);
+      }
+      scenario.simulation.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private int countCallingServers(Node coordinator) {
+    RpcChannel channel =
+        new RpcChannel(
+            scenario.observerProcess,
+            ClusterNetwork.createForClient(scenario.observerProcess.getNetwork()),
+            coordinator.getMachine().getAddress(SimulatedCluster.COORDINATOR_PORT));
+    return scenario
+        .simulation
+        .await(
+            channel.call(
+                Methods.ELECTION, ElectionRequest.getDefaultInstance(), SECONDS.toNanos(5)))
+        .getReachability()
+        .getCallingServerCount();
+  }
+}
