@@ -5,9 +5,9 @@
 | The checks permitted | They now require | Shown by |
 |---|---|---|
 | An attempt that succeeds up to 3 minutes after healing; failures for 3 minutes after an error of most clocks, and in the final table checks | Success within 30 s, plus the clocks' lead. The table checks have 33 s more, for a purge. | `LONG_OUTAGE_BACKOFF`, in 5 of 6 seeds |
-| A recovery of 3 minutes on processes | 30 s. The longest of 12 scenarios on a loaded machine took 6.4 s. | |
+| A recovery of 3 minutes on processes | 30 s. The longest of 12 scenarios on a loaded machine took 6.4 s. | `PAUSE_SERVER`, run once on a build that evicts after 40 s |
 | Any late write after an error of most clocks | The limit of 2 s again after healing. Those seeds then deliver a crashed client's writes late. | `NO_DEADLINE_CHECK` with only `CLOCK_JUMP`, in 6 of 12 seeds |
-| Any failure on healthy ranges with two faulty servers | As with one | `TWO_SLOW_SERVERS_FILL_BUFFER`, in 1 of 5 seeds with two faults, and 0 of 6 with one |
+| Any failure on healthy ranges with two faulty servers | As with one | `TWO_SLOW_SERVERS_FILL_BUFFER`, in `FaultIsolationScenarioTest` and about 1 of 20 seeds |
 | A deadline that starts when a blocked `write` returns | The blocking counts, beyond the scheduling margin and pauses. | `HistoryCheckerTest` |
 
 Isolation is still not checked during the random faults, nor by `FaultRun`. Random seeds missed two other defects that were tried: servers that never follow the

@@ -150,6 +150,11 @@ final class InjectedBugTest {
               WrongClockScenarioTest.class, "cellOutlastsWrongClocksOnThreeSharedMachines");
       case LOCAL_CLOCK_TIMESTAMPS ->
           new ScenarioTest(WrongClockScenarioTest.class, "ownerClockIsAheadDuringOneGet");
+      case TWO_SLOW_SERVERS_FILL_BUFFER ->
+          new ScenarioTest(
+              FaultIsolationScenarioTest.class,
+              "twoPausedServersFailNoWriteToOtherRanges",
+              Kind.HEALTHY_RANGE_STALLED.name());
       case STORE_FREED_DURING_LOAD ->
           new ScenarioTest(
               StoreClosureScenarioTest.class,
@@ -193,8 +198,7 @@ final class InjectedBugTest {
       case FUTURE_TIMESTAMPS -> Set.of(Kind.WRONG_TIMESTAMP);
       case UNREACHABLE_TABLE_NOT_FOUND -> Set.of(Kind.INVALID_OUTCOME);
       case READ_RETRY_EXTENDS_DEADLINE -> Set.of(Kind.LATE_OUTCOME);
-      case SLOW_SERVER_FILLS_BUFFER, TWO_SLOW_SERVERS_FILL_BUFFER ->
-          Set.of(Kind.HEALTHY_RANGE_STALLED);
+      case SLOW_SERVER_FILLS_BUFFER -> Set.of(Kind.HEALTHY_RANGE_STALLED);
       case NO_DEADLINE_CHECK -> Set.of(Kind.LATE_WRITE);
       case MISSING_REPLICA_IS_EVIDENCE -> Set.of(Kind.LOST_WRITE);
       case MISSING_REPLICAS_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
@@ -230,8 +234,7 @@ final class InjectedBugTest {
       case PENDING_RECORD_ACKNOWLEDGES_UNKNOWN -> List.of(DELAYED_REPLAY, FRAME_LOSS);
       case SNAPSHOT_WITHOUT_HOLD -> List.of(DELAYED_CAPTURE);
       case NO_FENCE -> List.of(FALSE_SUSPICION);
-      case FUTURE_TIMESTAMPS, SLOW_SERVER_FILLS_BUFFER, TWO_SLOW_SERVERS_FILL_BUFFER ->
-          List.of(CLIENT_CLOSE);
+      case FUTURE_TIMESTAMPS, SLOW_SERVER_FILLS_BUFFER -> List.of(CLIENT_CLOSE);
       case LONG_OUTAGE_BACKOFF, UNREACHABLE_TABLE_NOT_FOUND, READ_RETRY_EXTENDS_DEADLINE ->
           List.of(CLUSTER_POWER_LOSS);
       case RESTARTED_REPLICA_TRUSTED -> List.of(MIXED_DISK_FAULTS);
