@@ -18,4 +18,8 @@ expiry advances. During a rejected step, restores use the measured time.
 **Open.** Until the restart, timestamps lag, so a read of recent timestamps omits new cells. Following the clocks would bring back the floors that a wrong step leaves ahead.
 `timestampFollowsCorrectedClocksWithoutARestart` is expected to fail. A step that no active coordinator has seen before all nodes stop gets no pause.
 
+**Attempt.** A build accepted steps of up to 15 minutes, as a restart does. That test then passed, but `revertedStepDelaysNoExpiryAfterARestart` failed on all three seeds: its cell
+outlived the time to live. Both tests have the same history up to the write, and only later events show which timestamp was right. A timestamp that is ahead is the worse error,
+because later puts with the current time have no effect on that cell.
+
 **Test.** `AcceptedClockStepScenarioTest`.

@@ -247,14 +247,19 @@ public final class AdminService {
         return startReplicaCommand(request.getReplicaCommand(), id, baseVersion);
       }
       case CHANGE_TABLE -> {
+        if (request.getChangeTable().getReplaceSchema().hasTimeToLiveMillis()) {
+          TableCommands.requireClusterTime(expiryTime.getVotedMillis());
+        }
         conditionalChanges.applyChange(request.getChangeTable());
         Table table = metadata.getTable(request.getChangeTable().getName());
         if (table != null && request.getChangeTable().hasTruncateTable()) {
           return awaitPublication(table);
         }
       }
-      case ALTER_TABLE ->
-          metadata.applyOnce(id, () -> tables.alterTable(request.getAlterTable(), baseVersion));
+      case ALTER_TABLE -> {
+        TableCommands.requireClusterTime(expiryTime.getVotedMillis());
+        metadata.applyOnce(id, () -> tables.alterTable(request.getAlterTable(), baseVersion));
+      }
       case SET_GRANT ->
           metadata.applyOnce(id, () -> tables.setGrant(request.getSetGrant(), baseVersion));
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());

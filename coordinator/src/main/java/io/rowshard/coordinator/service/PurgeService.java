@@ -8,6 +8,7 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.PurgeStatus;
@@ -64,8 +65,12 @@ public final class PurgeService {
       TableCommands.requireValid(
           table == null || table.getInfo().getPurgeVersion() > 0,
           "no purge of table '" + name + "' has been started");
-      if (table != null && !table.record.getPurgeUnfinished()) {
-        // The caller's own start may have failed, and the finished purge omits later deletes.
+      boolean hasExpiryCaughtUp =
+          table != null
+              && table.record.getPurgePrecedesExpiry()
+              && !tables.isExpiryLate(table.getInfo(), timeMillis);
+      // The caller's own start may have failed, and a finished purge omits later deletes.
+      if (hasExpiryCaughtUp || (table != null && !table.record.getPurgeUnfinished())) {
         tables.startPurge(name, Long.MAX_VALUE, timeMillis);
       }
       purge = new Purge(name, table);
@@ -98,6 +103,7 @@ public final class PurgeService {
     private final String tableName;
     private final @Nullable Table table;
     private final long version;
+    private final boolean precedesExpiry;
     private final PurgeStatus.Builder result = PurgeStatus.newBuilder();
     private @Nullable FileSweep sweep;
     private @Nullable PurgeWait wait =
@@ -108,7 +114,7 @@ public final class PurgeService {
       this.tableName = tableName;
       this.table = table;
       version = table == null ? Long.MAX_VALUE : table.getInfo().getPurgeVersion();
-      result.setPrecedesExpiry(table != null && table.record.getPurgePrecedesExpiry());
+      precedesExpiry = table != null && table.record.getPurgePrecedesExpiry();
     }
 
     private PurgeStatus pollStatus() {
@@ -135,6 +141,7 @@ public final class PurgeService {
         if (wait != null) {
           return;
         }
+        result.setPrecedesExpiry(precedesExpiry && table != null && mayHaveExpiringData(table));
         // The sweep may spare the files of a snapshot that is deleted after its start.
         result.clearSnapshotNames().addAllSnapshotNames(listSnapshotNames());
         sweep = new FileSweep(loop, metadata, committer, channelFactory);
@@ -196,6 +203,14 @@ public final class PurgeService {
         result.addUnreachableServers(server.info.getClientAddress());
       }
     }
+  }
+
+  /** Call this once the ranges are rewritten, so that all earlier idempotency keys are in runs. */
+  private static boolean mayHaveExpiringData(Table table) {
+    return table.getInfo().getOptions().getTimeToLiveMillis() > 0
+        || table.ranges.stream()
+            .flatMap(range -> Manifests.listRuns(range.decodeRecord().getManifest()).stream())
+            .anyMatch(Manifests::mayHaveIdempotencyKeys);
   }
 
   private static boolean isOwnerPurging(Range range) {

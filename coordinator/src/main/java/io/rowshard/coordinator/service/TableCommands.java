@@ -214,19 +214,31 @@ final class TableCommands {
   void startPurge(String name, long baseVersion, long timeMillis) throws RpcException {
     Table table = PurgeService.findPurgeableTable(metadata, name);
     if (table != null && table.getInfo().getPurgeVersion() <= baseVersion) {
-      if (timeMillis == 0 && table.getInfo().getOptions().getTimeToLiveMillis() > 0) {
-        throw new RpcException(Code.UNAVAILABLE, "the cluster time is not known yet");
-      }
+      requireClusterTime(timeMillis);
       TableInfo.Builder info = recordCutoffs(table.getInfo());
-      long dueCutoffMillis =
-          TableExpiry.computeRowCutoffMillis(table.getInfo(), timeMillis - TableExpiry.STEP_MILLIS);
       metadata.putTable(
           table.record.toBuilder()
               .setPurgeUnfinished(true)
-              .setPurgePrecedesExpiry(info.getExpiredBeforeMillis() < dueCutoffMillis)
+              .setPurgePrecedesExpiry(isExpiryLate(table.getInfo(), timeMillis))
               .setTable(info.setPurgeVersion(metadata.getMap().getVersion() + 1)));
       LOG.info("Started a purge of table '{}'", name);
     }
+  }
+
+  /** Before a term's first vote, the expiry time omits the period without a coordinator. */
+  static void requireClusterTime(long timeMillis) throws RpcException {
+    if (timeMillis == 0) {
+      throw new RpcException(Code.UNAVAILABLE, "the cluster time is not known yet");
+    }
+  }
+
+  /** Returns whether a cutoff of {@code info} is below its value at the voted time. */
+  boolean isExpiryLate(TableInfo info, long timeMillis) {
+    TableInfo.Builder cutoffs = recordCutoffs(info);
+    long dueMillis = timeMillis - TableExpiry.STEP_MILLIS;
+    return cutoffs.getExpiredBeforeMillis() < TableExpiry.computeRowCutoffMillis(info, dueMillis)
+        || cutoffs.getKeysExpiredBeforeMillis()
+            < TableExpiry.computeKeyCutoffMillis(info, dueMillis);
   }
 
   /** Keeps everything expired that has expired under the options of {@code info}. */

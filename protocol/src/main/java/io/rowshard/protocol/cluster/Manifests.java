@@ -32,6 +32,7 @@ public final class Manifests {
   /** A run's summary starts with its format version. From this one on, it can have the leads. */
   private static final int FIRST_VERSION_WITH_LEADS = 3;
 
+  private static final int NEWEST_KEY_INDEX = 4;
   private static final int ROW_LEAD_INDEX = 7;
   private static final int KEY_LEAD_INDEX = 8;
   private static final int HASHED_KEY_BYTES_INDEX = 9;
@@ -71,6 +72,14 @@ public final class Manifests {
     boolean hasLeads =
         fields.size() > KEY_LEAD_INDEX && fields.getLong(0) >= FIRST_VERSION_WITH_LEADS;
     return hasLeads ? fields.getLong(fieldIndex) : 0;
+  }
+
+  /** Returns false only if {@code run} has no idempotency key. */
+  public static boolean mayHaveIdempotencyKeys(RunInfo run) {
+    LongList fields = getSummaryFields(run);
+    return fields.size() <= NEWEST_KEY_INDEX
+        || fields.getLong(0) < FIRST_VERSION_WITH_LEADS
+        || fields.getLong(NEWEST_KEY_INDEX) != 0;
   }
 
   /** Returns whether {@code run} has hashed idempotency keys, which precede older rows. */

@@ -11,14 +11,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.rowshard.client.Condition;
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
+import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.Methods;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -171,18 +174,27 @@ final class LateExpiryScenarioTest {
   /** With {@code precedesVote}, a new term receives the command before any reading of a clock. */
   private void runCommand(Supplier<CompletableFuture<?>> command, boolean precedesVote) {
     if (precedesVote) {
-      scenario.network.setFrameFilter(
-          (source, target, frame) ->
-              Scenario.getMethodId(frame) == Methods.READ_CLOCK.id()
-                  ? Verdict.HOLD
-                  : Verdict.DELIVER);
+      holdClockReadings();
       requireNonNull(scenario.cluster.findActiveCoordinator()).kill();
     }
     CompletableFuture<?> result = command.get();
+    releaseClockReadings();
+    scenario.simulation.await(result);
+  }
+
+  private void holdClockReadings() {
+    scenario.network.setFrameFilter(
+        (source, target, frame) ->
+            Scenario.getMethodId(frame) == Methods.READ_CLOCK.id()
+                ? Verdict.HOLD
+                : Verdict.DELIVER);
+  }
+
+  /** First leaves time for an election. */
+  private void releaseClockReadings() {
     scenario.simulation.runFor(Duration.ofMillis(2500));
     scenario.network.setFrameFilter(null);
     scenario.simulation.getMachines().forEach(scenario.network::releaseHeldFrames);
-    scenario.simulation.await(result);
   }
 
   @Test
@@ -248,6 +260,69 @@ final class LateExpiryScenarioTest {
     scenario.simulation.runFor(Duration.ofMinutes(16));
     scenario.simulation.await(scenario.getAdmin().finishPurge(TABLE, progress -> {}));
     assertThat(scenario.simulation.await(scenario.observer.get(TABLE, KEY))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longerLifetimesBeforeTheFirstVoteReviveNothing(boolean isPause) {
+    Increment event =
+        createIncrement(1)
+            .idempotencyKey(toBytes("event"), scenario.observerProcess.getWallClockMillis());
+    scenario.simulation.await(
+        scenario
+            .getAdmin()
+            .alterTable(TABLE, new TableOptions(Duration.ofMinutes(1), Duration.ofMinutes(1))));
+    scenario.save(event);
+    List<Node> coordinators = scenario.cluster.getCoordinators();
+    coordinators.forEach(isPause ? node -> node.getMachine().findProcess().pause() : Node::kill);
+    scenario.simulation.runFor(Duration.ofSeconds(70));
+    holdClockReadings();
+    CompletableFuture<?> change =
+        scenario
+            .getAdmin()
+            .alterTable(TABLE, new TableOptions(Duration.ofHours(1), Duration.ofHours(1)));
+    coordinators.forEach(isPause ? node -> node.getMachine().findProcess().resume() : Node::start);
+    releaseClockReadings();
+    scenario.simulation.await(change);
+
+    assertThat(scenario.simulation.await(scenario.observer.get(TABLE, KEY))).isEmpty();
+    assertThat(scenario.awaitFailure(scenario.observer.write(event)).getCode())
+        .isEqualTo(ErrorCode.KEY_EXPIRED);
+  }
+
+  @Test
+  void purgeOfKeysIsIncompleteUntilExpiryHasCaughtUp() {
+    Simulation simulation = scenario.simulation;
+    AsyncAdmin admin = scenario.getAdmin();
+    TableOptions options = TableOptions.DEFAULT.withIdempotencyKeyRetention(Duration.ofMinutes(5));
+    simulation.await(admin.createTable("keyed", List.of(), options));
+    simulation.await(admin.createTable("plain", List.of(), options));
+    scenario.save(new Increment("keyed", KEY).add("count", 1).idempotencyKey(toBytes("event")));
+    scenario.save(new Increment("plain", KEY).add("count", 1));
+    restartAfterOutage(Duration.ofMinutes(16));
+
+    assertThat(purgeTable("plain")).isCompleted();
+    assertThatThrownBy(purgeTable("keyed")::join).hasMessageContaining("expiry has not caught up");
+  }
+
+  @Test
+  void unfinishedPurgeSucceedsAtTheFirstResumeAfterExpiryHasCaughtUp() {
+    AsyncAdmin admin = scenario.getAdmin();
+    scenario.simulation.await(admin.createSnapshot("snapshot", List.of(TABLE)));
+    restartAfterOutage(Duration.ofMinutes(16));
+    assertThatThrownBy(purgeTable(TABLE)::join).hasMessageContaining("expiry has not caught up");
+    scenario.simulation.await(admin.deleteSnapshot("snapshot"));
+    scenario.simulation.runFor(Duration.ofMinutes(2));
+
+    scenario.simulation.await(admin.finishPurge(TABLE, progress -> {}));
+  }
+
+  /** Returns the completed result. */
+  private CompletableFuture<?> purgeTable(String table) {
+    scenario.simulation.await(scenario.getAdmin().startPurge(table));
+    CompletableFuture<?> result = scenario.getAdmin().finishPurge(table, progress -> {});
+    scenario.simulation.runUntil(result::isDone);
+    return result;
   }
 
   @Test

@@ -1,0 +1,14 @@
+# A longer time to live before a term's first vote revived expired cells
+
+**Found by** a model-run test of the core, which raised a time to live of 5 s to 1 h while the cluster restarted after 25 s.
+
+**How it showed.** Cells of 35 s were live for another hour, and an increment continued from one.
+
+**Cause.** The change recorded the old options' cutoffs at the previous term's expiry time.
+
+**Fix.** Every change of a time to live or key retention waits for the term's first vote, as purges and snapshots do. That vote advances the expiry time first.
+
+**Cost.** Such a change needs a majority of the servers' clocks, or a server that has the time. It does not wait for [late expiry](bug-outage-returns-expired-cells.md),
+where a longer time to live is how an operator protects cells from wrong clocks.
+
+**Test.** `LateExpiryScenarioTest.longerLifetimesBeforeTheFirstVoteReviveNothing`.
