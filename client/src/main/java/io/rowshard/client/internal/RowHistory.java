@@ -6,6 +6,7 @@ import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowMutations;
+import io.rowshard.client.internal.write.PendingWrite;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +16,23 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** When a client last put or deleted the columns of a row that its repetitions accumulate in. */
+/** The repeated puts and deletes of those columns of a row that repetitions accumulate in. */
 final class RowHistory {
-  /** The latest put or delete of a column. */
+  /** The latest repetition of one put or delete of a column. */
   static final class Overwrite {
     private long sequence;
   }
 
-  private final NavigableMap<byte[], Overwrite> overwritesByColumn =
+  private static final class ColumnOverwrites {
+    final NavigableMap<Long, Overwrite> byCallIndex = new TreeMap<>();
+
+    boolean erases(PendingWrite write) {
+      return byCallIndex.headMap(write.callIndex, false).descendingMap().values().stream()
+          .anyMatch(overwrite -> overwrite.sequence > write.getSequence());
+    }
+  }
+
+  private final NavigableMap<byte[], ColumnOverwrites> overwritesByColumn =
       new TreeMap<>(Arrays::compareUnsigned);
 
   /** Returns whether {@code mutation} increments or appends. */
@@ -35,19 +45,20 @@ final class RowHistory {
     streamSteps(accumulation)
         .filter(RowHistory::isAccumulation)
         .flatMap(RowHistory::streamColumns)
-        .forEach(column -> overwritesByColumn.putIfAbsent(column.clone(), new Overwrite()));
+        .forEach(column -> overwritesByColumn.putIfAbsent(column.clone(), new ColumnOverwrites()));
   }
 
   /** Returns the argument of {@link #recordWrite} for {@code mutation}. */
-  List<Overwrite> findOverwrites(Mutation mutation) {
+  List<Overwrite> findOverwrites(Mutation mutation, long callIndex) {
     return streamSteps(mutation)
         .filter(step -> mutation.getCondition() == null)
         .flatMap(this::streamOverwrites)
+        .map(column -> column.byCallIndex.computeIfAbsent(callIndex, unused -> new Overwrite()))
         .toList();
   }
 
   /** Omits steps with timestamps, which may have no effect. */
-  private Stream<Overwrite> streamOverwrites(Mutation step) {
+  private Stream<ColumnOverwrites> streamOverwrites(Mutation step) {
     if (step instanceof Delete delete && delete.getTimestamp() == Mutation.NO_TIMESTAMP) {
       return delete.getColumnCount() == 0 && delete.getRanges().isEmpty()
           ? overwritesByColumn.values().stream()
@@ -59,7 +70,7 @@ final class RowHistory {
         : Stream.empty();
   }
 
-  private Stream<Overwrite> streamRange(Delete.ColumnRange range) {
+  private Stream<ColumnOverwrites> streamRange(Delete.ColumnRange range) {
     return overwritesByColumn.tailMap(range.start(), true).entrySet().stream()
         .takeWhile(
             entry ->
@@ -74,14 +85,18 @@ final class RowHistory {
     }
   }
 
-  boolean isOverwrittenAfter(long sequence, Mutation accumulation) {
+  /**
+   * Returns whether writes that were first called before {@code write} have been repeated after it,
+   * and replace all its columns. A later reset is meant to remove its effect.
+   */
+  boolean isOverwrittenAfter(PendingWrite write, Mutation accumulation) {
     return streamSteps(accumulation)
         .filter(RowHistory::isAccumulation)
         .flatMap(this::streamTrackedColumns)
-        .allMatch(overwrite -> overwrite.sequence > sequence);
+        .allMatch(column -> column.erases(write));
   }
 
-  private Stream<Overwrite> streamTrackedColumns(Mutation step) {
+  private Stream<ColumnOverwrites> streamTrackedColumns(Mutation step) {
     return streamColumns(step).map(overwritesByColumn::get).filter(Objects::nonNull);
   }
 

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * several flushes, and each recipient may repeat it.
  *
  * <p>The first write of that mutation is its {@link Repetition}. Until that fails without effect or
- * is overwritten, each further write is a {@link Duplicate}, which is not sent. Thread-safe. No
- * user code runs under the lock.
+ * is overwritten by the repetition of an earlier write, each further write is a {@link Duplicate},
+ * which is not sent. Thread-safe. No user code runs under the lock.
  */
 public final class WriteDeduplicator {
   /** Separates the writes of a mutation on another client, or after a modification. */
@@ -110,6 +110,7 @@ public final class WriteDeduplicator {
   private final WriteBuffer buffer;
   private final long bufferBytes;
   private final FailureLog failureLog;
+  private long callCount;
 
   WriteDeduplicator(WriteBuffer buffer, long bufferBytes, FailureLog failureLog) {
     this.buffer = buffer;
@@ -122,6 +123,8 @@ public final class WriteDeduplicator {
       PendingWrite write, Mutation mutation, boolean mayExceedCapacity) {
     WriteException refusal;
     synchronized (lock) {
+      write.callIndex =
+          mutation.getRepetitions() instanceof Repetitions source ? source.callIndex : callCount++;
       Repetition earlier = findOrStartRepetition(write, mutation);
       if (earlier == null) {
         refusal = bufferWrite(write, mutation, mayExceedCapacity);
@@ -142,6 +145,7 @@ public final class WriteDeduplicator {
         return duplicate;
       }
     }
+    Repetitions.copyCallIndex(write, refusal);
     return refuseWrite(refusal);
   }
 
@@ -170,7 +174,7 @@ public final class WriteDeduplicator {
     Repetition latest = source.latestByKey.get(key);
     if (latest != null
         && !latest.isReplaceableBy(source)
-        && !latest.row.isOverwrittenAfter(latest.write.getSequence(), mutation)) {
+        && !latest.row.isOverwrittenAfter(latest.write, mutation)) {
       return latest;
     }
     RowHistory row = rows.computeIfAbsent(createRowId(mutation), id -> new RowHistory());
@@ -183,8 +187,9 @@ public final class WriteDeduplicator {
   /** Adds {@code write} to the buffer and returns null, or returns its refusal. */
   private @Nullable WriteException bufferWrite(
       PendingWrite write, Mutation mutation, boolean mayExceedCapacity) {
-    RowHistory row = rows.isEmpty() ? null : rows.get(createRowId(mutation));
-    List<RowHistory.Overwrite> overwrites = row == null ? List.of() : row.findOverwrites(mutation);
+    RowHistory row = mutation.getRepetitions() == null ? null : rows.get(createRowId(mutation));
+    List<RowHistory.Overwrite> overwrites =
+        row == null ? List.of() : row.findOverwrites(mutation, write.callIndex);
     Repetition repetition = write.repetition;
     WriteBuffer.Admission admission = buffer.add(write, mayExceedCapacity);
     if (admission == WriteBuffer.Admission.FULL) {

@@ -44,6 +44,9 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Set if this writes a failure's mutation. Null once finished. */
   public @Nullable Repetition repetition;
 
+  /** The position in the client's calls. A write of a failure's mutation keeps the original's. */
+  public long callIndex;
+
   long sequence;
   long enqueueNanos;
 

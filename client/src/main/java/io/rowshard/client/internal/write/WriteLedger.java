@@ -10,6 +10,7 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.FailureLog;
+import io.rowshard.client.internal.Repetitions;
 import io.rowshard.client.internal.routing.ClusterClock;
 import io.rowshard.protocol.Limits;
 import java.util.ArrayDeque;
@@ -231,6 +232,7 @@ final class WriteLedger {
     WriteException failure =
         new WriteException(
             status, code, write.getMutation(), write.getMutationIdentity(), reason, unknown);
+    Repetitions.copyCallIndex(write, failure);
     write.setOutcome(null, failure);
     if (unknown != null) {
       requireNonNull(write.queue).addUnknownWrite(unknown);
