@@ -7,6 +7,11 @@
 **Cause.** The coordinator ignores a recovery's report that precedes a declaration, and the next attempt had not failed yet.
 
 **Fix.** The command waits while a log has only such reports. Their server replaces or removes them, or they expire after four RPC timeouts.
-A recovery that has not failed once is still in no report.
 
-**Test.** `ReplicaEvidenceScenarioTest.reportImmediatelyAfterTheDeclarationIncludesItsLog`.
+A later model-run test of the same area saw the message again: a recovery that has not failed once is in no report. An empty report now also waits while such a log has a segment
+with a lost replica and no verified one. A report with ranges does not wait, because the undecided log's ranges may be unable to open until that loss is accepted.
+If the recovery fails later, `status` asks for another acceptance.
+
+**Cost.** If those ranges cannot open for another reason, such as a full cluster, the command times out and names the log.
+
+**Test.** `ReplicaEvidenceScenarioTest.reportImmediatelyAfterTheDeclarationIncludesItsLog`, `reportIncludesALogWhoseRecoveryHasNotFailedYet` and `reportIncludesALogWhoseFenceIsRunning`.

@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * The result of a backup, restore or verification.
  *
- * @param copiedBytes the part of {@code totalBytes} that this job has transferred
+ * @param copiedBytes what this job has transferred. It can exceed {@code totalBytes}, because a run
+ *     is copied again if a repair replaces it or a failure discards it.
  */
 public record BackupSummary(
     List<String> tables, Instant snapshotTime, long totalBytes, long copiedBytes) {

@@ -1,10 +1,13 @@
 package io.rowshard.backup;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.rowshard.protocol.proto.BackupManifest;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.EventLoop.Pool;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -17,24 +20,31 @@ public final class VerifyJob {
   private final EventLoop loop;
   private final BackupRepository repository;
   private final BackupManifest manifest;
+  private final Duration timeout;
   private final ProgressListener listener;
   private final Consumer<String> damageListener;
   private final Queue<RunParts> unreadRuns;
   private final long totalBytes;
   private final CompletableFuture<BackupSummary> result = new CompletableFuture<>();
   private long completedBytes;
+  private long lastProgressNanos;
   private int damagedFileCount;
 
-  /** {@code damageListener} receives a message for each missing or damaged file. */
+  /**
+   * {@code damageListener} receives a message for each missing or damaged file. The job fails once
+   * no read has ended for {@code timeout}.
+   */
   public VerifyJob(
       EventLoop loop,
       BackupRepository repository,
       BackupManifest manifest,
+      Duration timeout,
       ProgressListener listener,
       Consumer<String> damageListener) {
     this.loop = loop;
     this.repository = repository;
     this.manifest = manifest;
+    this.timeout = timeout;
     this.listener = listener;
     this.damageListener = damageListener;
     unreadRuns = new ArrayDeque<>(RunParts.listRuns(manifest, manifest.getRangesList()));
@@ -43,10 +53,23 @@ public final class VerifyJob {
 
   /** Starts the job, which fails at its end if any file is missing or damaged. */
   public CompletableFuture<BackupSummary> start() {
+    lastProgressNanos = loop.getMonotonicNanos();
+    checkTimeout();
     for (int index = 0; index < READER_COUNT; index++) {
       verifyNextRun();
     }
     return result;
+  }
+
+  /** A hung location blocks the readers' threads forever. */
+  private void checkTimeout() {
+    long remainingNanos =
+        NANOSECONDS.convert(timeout) - (loop.getMonotonicNanos() - lastProgressNanos);
+    if (remainingNanos <= 0) {
+      result.completeExceptionally(TransferJob.createLocationTimeout(timeout));
+    } else if (!result.isDone()) {
+      loop.schedule(remainingNanos, this::checkTimeout);
+    }
   }
 
   private void verifyNextRun() {
@@ -69,6 +92,7 @@ public final class VerifyJob {
     Runnable onRead =
         () -> {
           completedBytes += run.getLength(partIndex);
+          lastProgressNanos = loop.getMonotonicNanos();
           listener.onProgress(completedBytes, totalBytes);
           verifyParts(run, partIndex + 1);
         };

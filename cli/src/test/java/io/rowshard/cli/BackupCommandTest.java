@@ -177,6 +177,27 @@ final class BackupCommandTest {
     runSuccessfully("table", "drop", name, "--yes");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshots/*.manifest", "runs/*/*"})
+  void verifyTimesOutWhileItCannotReadAFile(String glob, @TempDir Path parent) throws Exception {
+    Path copy = parent.resolve("backup");
+    String script =
+        "cp -R \"$0\" \"$1\" && for file in \"$1\"/%s; do rm \"$file\" && mkfifo \"$file\"; done"
+            .formatted(glob);
+    assertThat(
+            new ProcessBuilder("sh", "-c", script, backup.toString(), copy.toString())
+                .start()
+                .waitFor())
+        .isZero();
+
+    CommandResult result =
+        CompletableFuture.supplyAsync(
+                () -> CommandResult.runCommand("backup", "verify", SNAPSHOT, copy, "--timeout=2s"))
+            .get(100, TimeUnit.SECONDS);
+
+    assertFailure(result, "the backup location has not answered");
+  }
+
   private static void assertRefusal(Path file) {
     assertFailure(CommandResult.runCommand("backup", "verify", SNAPSHOT, backup), file.toString());
     assertFailure(run("backup", "restore", SNAPSHOT, backup, "--suffix=-damaged"), file.toString());

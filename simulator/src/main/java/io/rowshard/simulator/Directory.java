@@ -46,6 +46,12 @@ final class Directory {
     }
   }
 
+  void truncateFile(Inode inode, int blockCount) {
+    usedBytes -= inode.getLength();
+    inode.truncatePages(blockCount);
+    usedBytes += inode.getLength();
+  }
+
   Inode getFile(String name) throws NoSuchFileException {
     Inode inode = files.get(name);
     if (inode == null) {

@@ -113,6 +113,15 @@ final class Inode {
     dirtyPages.clear();
   }
 
+  /** Durably removes all pages from {@code pageCount} on. */
+  void truncatePages(int pageCount) {
+    Arrays.fill(pages, pageCount, pages.length, ZERO_PAGE);
+    Arrays.fill(durablePages, pageCount, pages.length, ZERO_PAGE);
+    dirtyPages.clear(pageCount, pages.length);
+    length = (long) pageCount * PAGE_BYTES;
+    durableLength = Math.min(durableLength, length);
+  }
+
   void flipBit(long offset, int bitIndex) {
     int index = getPageIndex(offset);
     byte[] page = expandPage(pages[index]);

@@ -124,6 +124,11 @@ public final class SimulatedDisk {
     inode.flipBit(offset, random.nextInt(Byte.SIZE));
   }
 
+  /** Shortens a file to {@code blockCount} blocks, as another program might. */
+  public void truncateFile(String name, int blockCount) {
+    directory.truncateFile(getFile(name), blockCount);
+  }
+
   /** Deletes a file durably, as another program might, without a call of the interceptor. */
   public void deleteFile(String name) {
     directory.delete(name);

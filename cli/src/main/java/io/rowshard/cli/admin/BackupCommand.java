@@ -17,6 +17,7 @@ import io.rowshard.backup.TransferJob;
 import io.rowshard.backup.VerifyJob;
 import io.rowshard.cli.data.ClientOptions;
 import io.rowshard.cli.data.Output;
+import io.rowshard.cli.data.TimeoutOption;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.proto.BackupManifest;
@@ -125,9 +126,12 @@ public final class BackupCommand {
   @Command(
       name = "verify",
       description = "Reads every file of a backup and names the damaged ones. Needs no cluster.")
-  void verifyBackup(@Mixin BackupArguments backup, @Mixin Output output) throws IOException {
+  void verifyBackup(
+      @Mixin BackupArguments backup, @Mixin TimeoutOption timeoutOption, @Mixin Output output)
+      throws IOException {
+    Duration timeout = timeoutOption.getTimeout(DEFAULT_TIMEOUT);
     try (BackupRepository repository = BackupRepository.open(backup.parseLocation())) {
-      BackupManifest manifest = repository.readManifest(backup.snapshot);
+      BackupManifest manifest = readManifest(repository, backup.snapshot, timeout);
       PrintWriter errors = output.getErrorWriter();
       BackupSummary summary =
           runJob(
@@ -136,6 +140,7 @@ public final class BackupCommand {
                           runtime.getEventLoop(),
                           repository,
                           manifest,
+                          timeout,
                           new ProgressPrinter(errors),
                           errors::println)
                       .start());
@@ -210,7 +215,9 @@ public final class BackupCommand {
     output.printResult(
         String.format(
             Locale.ROOT,
-            "%s %s: copied %,d of %,d bytes, as of %s",
+            summary.copiedBytes() <= summary.totalBytes()
+                ? "%s %s: copied %,d of %,d bytes, as of %s"
+                : "%s %s: copied %,d bytes, including repeated files, for a total of %,d, as of %s",
             verb,
             String.join(", ", summary.tables()),
             summary.copiedBytes(),

@@ -1,9 +1,6 @@
 package io.rowshard.cli.data;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.base.Splitter;
-import io.rowshard.cli.node.DurationConverter;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.TlsSettings;
@@ -14,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags of every command that connects to a cluster. */
@@ -32,12 +30,7 @@ public final class ClientOptions {
       description = "Holds ca.crt, tls.crt and tls.key. Default: ROWSHARD_TLS_DIR, or no TLS.")
   private @Nullable Path tlsDirectory;
 
-  @Option(
-      names = "--timeout",
-      paramLabel = "DURATION",
-      converter = DurationConverter.class,
-      description = "Limit on each operation with its retries, such as 10s or 5min; at most 1h.")
-  private @Nullable Duration timeout;
+  @Mixin private TimeoutOption timeoutOption = new TimeoutOption();
 
   /** Connects with a timeout that suits a person waiting at a terminal. */
   public RowshardClient connect() {
@@ -68,15 +61,11 @@ public final class ClientOptions {
   }
 
   public Duration getTimeout(Duration defaultTimeout) {
-    return timeout == null ? defaultTimeout : timeout;
+    return timeoutOption.getTimeout(defaultTimeout);
   }
 
   ClientConfig.Builder createConfigBuilder(Duration defaultTimeout) {
     Duration deliveryTimeout = getTimeout(defaultTimeout);
-    checkArgument(
-        deliveryTimeout.toMillis() >= 100 && deliveryTimeout.compareTo(Duration.ofHours(1)) <= 0,
-        "--timeout=%sms must be from 100ms to 1h",
-        deliveryTimeout.toMillis());
     ClientConfig.Builder config =
         ClientConfig.builder().bootstrapServers(bootstrapServers).deliveryTimeout(deliveryTimeout);
     return tlsDirectory == null ? config : config.tls(TlsSettings.fromDirectory(tlsDirectory));

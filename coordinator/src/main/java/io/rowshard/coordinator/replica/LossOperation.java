@@ -18,7 +18,10 @@ final class LossOperation implements ReplicaOperation {
     LossReport conclude() throws RpcException;
   }
 
-  record Plan(LossSurvey survey, Conclusion conclusion) {}
+  /**
+   * @param emptySurveyWaitReason if not null, why a survey without ranges is no result yet
+   */
+  record Plan(LossSurvey survey, @Nullable String emptySurveyWaitReason, Conclusion conclusion) {}
 
   private static final String PENDING_LOSS =
       "the replicas of the servers that are declared lost have not been listed yet";
@@ -67,6 +70,11 @@ final class LossOperation implements ReplicaOperation {
     if (report == null) {
       if (!plan.survey.advanceSurvey()) {
         return "the survey of the affected ranges has not finished yet";
+      }
+      String waitReason = plan.emptySurveyWaitReason;
+      if (waitReason != null && plan.survey.getRanges().isEmpty()) {
+        plan = null;
+        return waitReason;
       }
       report = plan.conclusion.conclude();
     }

@@ -11,6 +11,7 @@ import io.rowshard.protocol.cluster.LogChain;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.BlockedRecovery;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.CommandId;
@@ -261,6 +262,7 @@ public final class ReplicaService {
                             LossWindows.findUnrecordedTail(getManifest(log), isAtRisk).stream()));
     return new LossOperation.Plan(
         survey,
+        /* emptySurveyWaitReason= */ null,
         () -> {
           if (confirmed) {
             metadata.applyOnce(
@@ -309,6 +311,7 @@ public final class ReplicaService {
             (range, affectedLogs) -> findLostWindows(range, affectedLogs, segmentIds));
     return new LossOperation.Plan(
         survey,
+        command.hasFingerprint() ? null : describeUndecidedRecovery(),
         () -> {
           LossReport report =
               survey.buildReport(clusterTime.get().getLatestMillis(), segmentIds).build();
@@ -323,6 +326,30 @@ public final class ReplicaService {
           }
           return report;
         });
+  }
+
+  /**
+   * Describes a log that has lost replicas, but whose recovery has neither failed nor finished, or
+   * returns null. Only an empty report waits for it, because its ranges may be unable to open until
+   * another loss is accepted.
+   */
+  private @Nullable String describeUndecidedRecovery() {
+    List<Integer> blockedLogIds =
+        blockedRecoveries.listRecoveries().stream().map(BlockedRecovery::getLogId).toList();
+    Predicate<FileInfo> isAtRisk =
+        segment ->
+            Replicas.listReplicas(segment).stream().anyMatch(auditor::isGone)
+                && !auditor.isVerifiedReadable(segment);
+    for (Log log : metadata.getLogs()) {
+      if ((log.isClosed() || log.server.info.getDeclaredLost())
+          && log.dependentRangeCount > 0
+          && !blockedLogIds.contains(log.id)
+          && FileReferences.listFiles(log.record.getManifest()).stream().anyMatch(isAtRisk)) {
+        return "log %d of server %s has lost replicas, and the recovery of its %d ranges has neither failed nor finished; see 'rowshard status'"
+            .formatted(log.id, log.server, log.dependentRangeCount);
+      }
+    }
+    return null;
   }
 
   /** Returns the segments that a report covers. A recovery skips the groups of no other. */

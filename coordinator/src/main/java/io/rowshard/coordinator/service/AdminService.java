@@ -181,7 +181,7 @@ public final class AdminService {
         respond(command.responder(), command.operation().buildResponse());
       } else if (loop.getMonotonicNanos() >= command.deadlineNanos()) {
         command.operation().cancel();
-        command.responder().fail(Code.UNAVAILABLE, waitReason);
+        command.responder().fail(Code.UNAVAILABLE, appendFullDiskCause(waitReason));
       } else {
         return false;
       }
@@ -189,6 +189,13 @@ public final class AdminService {
       committer.failAfterCommit(command.responder(), e);
     }
     return true;
+  }
+
+  /** Snapshots, moves, splits, opens and repairs all wait for disk space. */
+  private String appendFullDiskCause(String waitReason) {
+    return metadata.getFiles().getTopology().isClusterFull()
+        ? waitReason + "; the cluster is full, so flushes and repairs wait for disk space"
+        : waitReason;
   }
 
   private void respond(Responder<AdminResponse> responder, AdminResponse.Builder builder) {

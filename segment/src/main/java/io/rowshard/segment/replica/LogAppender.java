@@ -61,6 +61,7 @@ final class LogAppender {
   private long firstLsn;
   private long lastAcceptedLsn;
   private long lastAcknowledgedLsn;
+  private long acknowledgedBytes;
   private @Nullable IOException refusal;
   private @Nullable Runnable onClosed;
 
@@ -86,6 +87,11 @@ final class LogAppender {
   /** Returns the size of the groups that are written or being written. */
   long getGroupBytes() {
     return writeOffset;
+  }
+
+  /** Returns the size of the acknowledged groups, which start the file. */
+  long getAcknowledgedBytes() {
+    return acknowledgedBytes;
   }
 
   long getFileBytes() {
@@ -289,6 +295,12 @@ final class LogAppender {
   /** Writes and releases {@code buffers}. Blocks. */
   private void writeBuffers(long offset, List<ByteBuffer> buffers) throws IOException {
     try {
+      // A write beyond the end would hide a truncation, and no scan could reach its groups.
+      long length = file.getLength();
+      if (length < offset) {
+        throw new IOException(
+            "%s is truncated to length=%d, below offset=%d".formatted(name, length, offset));
+      }
       long nextOffset = offset;
       for (ByteBuffer buffer : buffers) {
         int byteCount = buffer.flip().remaining();
@@ -304,6 +316,7 @@ final class LogAppender {
     IOException failure = refusal;
     if (failure == null) {
       lastAcknowledgedLsn = batch.lastLsn;
+      acknowledgedBytes += batch.byteCount;
     }
     finishOperation();
     for (CompletableFuture<Empty> acknowledgement : batch.acknowledgements) {

@@ -144,6 +144,14 @@ public final class LogReplicaStore implements Scrubber.Store {
     return replica != null && replica.appender == null;
   }
 
+  /** Returns the size of a replica's acknowledged groups, or 0 if this process did not write it. */
+  long getAcknowledgedBytes(ReplicaName name) {
+    Replica replica = replicas.get(name.fileId());
+    return replica == null || replica.appender == null
+        ? 0
+        : replica.appender.getAcknowledgedBytes();
+  }
+
   @Override
   public List<ReplicaName> listNames() {
     return replicas.values().stream().map(Replica::name).toList();

@@ -15,7 +15,6 @@ import io.rowshard.segment.format.ReplicaName;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,30 +103,33 @@ public final class ReplicaInventory {
 
   /** Only a file that is in the index both before and after the listing must be in it. */
   private CompletableFuture<Void> inspectDirectory() {
-    List<ReplicaName> expectedNames = new ArrayList<>(runs.listNames());
-    expectedNames.addAll(logs.listNames());
+    Map<ReplicaName, Long> minLengths = new LinkedHashMap<>();
+    runs.listNames().forEach(name -> minLengths.put(name, runs.getFileBytes(name)));
+    logs.listNames().forEach(name -> minLengths.put(name, logs.getAcknowledgedBytes(name)));
     return context
         .loop()
-        .submit(EventLoop.Pool.REPLICA, () -> findDefects(expectedNames))
+        .submit(EventLoop.Pool.REPLICA, () -> findDefects(minLengths))
         .thenAccept(this::recordDefects);
   }
 
   /** Blocks. */
-  private ImmutableMap<ReplicaName, Defect> findDefects(List<ReplicaName> expectedNames) {
+  private ImmutableMap<ReplicaName, Defect> findDefects(Map<ReplicaName, Long> minLengths) {
     Set<String> listedNames;
     try {
       listedNames = new HashSet<>(disk.files.list());
     } catch (IOException e) {
       LOG.warn("Cannot list the data directory: {}", e.toString());
-      return Maps.toMap(expectedNames, name -> Defect.INACCESSIBLE);
+      return Maps.toMap(minLengths.keySet(), name -> Defect.INACCESSIBLE);
     }
     Map<ReplicaName, Defect> defects = new LinkedHashMap<>();
-    for (ReplicaName name : expectedNames) {
+    for (Map.Entry<ReplicaName, Long> entry : minLengths.entrySet()) {
+      ReplicaName name = entry.getKey();
+      long minLength = entry.getValue();
       if (!listedNames.contains(name.toString())) {
         defects.put(name, Defect.MISSING);
-      } else if (name.kind() == ReplicaName.Kind.RUN) {
+      } else if (minLength > 0) {
         try (Disk.File file = disk.files.open(name.toString(), Disk.Mode.DIRECT)) {
-          if (file.getLength() < runs.getFileBytes(name)) {
+          if (file.getLength() < minLength) {
             defects.put(name, Defect.TRUNCATED);
           }
         } catch (IOException e) {
@@ -145,7 +147,9 @@ public final class ReplicaInventory {
             (name, defect) -> {
               switch (defect) {
                 case MISSING -> damage.markMissing(name);
-                case TRUNCATED -> runs.markCorrupt(name, new IOException(name + " is truncated"));
+                case TRUNCATED ->
+                    (name.kind() == ReplicaName.Kind.LOG ? logs : runs)
+                        .markCorrupt(name, new IOException(name + " is truncated"));
                 case INACCESSIBLE -> inaccessibleFileIds.add(name.fileId());
               }
             });

@@ -1,6 +1,7 @@
 package io.rowshard.server.lifecycle;
 
 import io.rowshard.protocol.cluster.RouteKey;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles;
@@ -78,7 +79,15 @@ final class RangeMerger {
         && requestsPerSecond <= MAX_SPLIT_SHARE * config.splitRowsPerSecond()
         && isIdle(range)
         && !store.hasUnreadableRuns()
-        && !store.hasHashedKeys();
+        && !store.hasHashedKeys()
+        && !refusesLostEventTimes(range);
+  }
+
+  /** A merged range has one loss bound, which would refuse the neighbor's events too. */
+  private boolean refusesLostEventTimes(Range range) {
+    long cutoffMillis =
+        TableExpiry.computeKeyCutoffMillis(range.getTable(), clock.getExpiryTimeMillis());
+    return range.getLossBound().getEventTimeMillis() > cutoffMillis;
   }
 
   /**

@@ -9,6 +9,7 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.collect.Lists;
@@ -17,6 +18,7 @@ import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
+import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.runtime.Disk;
 import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.Simulation;
@@ -112,6 +114,16 @@ final class FullDiskScenarioTest {
 
     steps.assertAllSucceed(List.of(scenario.observer.get(TABLE, KEY)));
     assertThat(scenario.readText("value")).isEqualTo("second");
+  }
+
+  @Test
+  void commandThatAwaitsAFlushNamesTheFullCluster() throws IOException {
+    fillDisk(scenario.findOtherServer(), /* capacityBytes= */ 64 << 20, /* freeBytes= */ 100_000);
+    assertClusterIsFull();
+    AsyncAdmin admin = scenario.addClient("operator", Duration.ofSeconds(8)).getAdmin();
+
+    assertThatThrownBy(() -> simulation.await(admin.createSnapshot("full", List.of(TABLE))))
+        .hasMessageContaining("the cluster is full");
   }
 
   @Test

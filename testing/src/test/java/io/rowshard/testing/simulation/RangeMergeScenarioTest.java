@@ -175,16 +175,7 @@ class RangeMergeScenarioTest {
   @Test
   void lostRunDoesNotMakeTheNeighborUnreadable() {
     splitByLoad();
-    scenario.save(createLowerPut());
-    scenario.flushTable();
-    Set<Long> lostFileIds = new HashSet<>(listRunFileIds(getLowerRange()));
-    lostFileIds.removeAll(listRunFileIds(scenario.getRange()));
-    scenario.save(createLowerPut());
-    scenario.save(createPut("upper"));
-    scenario.flushTable();
-    assertThat(lostFileIds).hasSize(1).isSubsetOf(listRunFileIds(getLowerRange()));
-    List<Node> servers = scenario.cluster.getServers();
-    servers.forEach(server -> ReplicaFiles.deleteReplicas(server.getMachine(), lostFileIds));
+    loseLowerRun();
 
     simulation.runFor(MERGE_TIMEOUT);
     scenario.crashOwner(); // Its cache may have the run.
@@ -192,7 +183,26 @@ class RangeMergeScenarioTest {
     assertThat(scenario.readText("value")).as("the value").isEqualTo("upper");
     simulation.await(
         scenario.getAdmin().acceptDataLoss(simulation.await(scenario.getAdmin().findDataLoss())));
+    // The merge waits until the retention has passed the bound of the loss.
+    simulation.await(
+        scenario
+            .getAdmin()
+            .alterTable(TABLE, TableOptions.DEFAULT.withIdempotencyKeyRetention(IDLE_PERIOD)));
     awaitRangeCount(1);
+  }
+
+  @Test
+  void acceptedLossRefusesNoEventOfTheNeighbor() {
+    splitByLoad();
+    long eventMillis = scenario.observerProcess.getWallClockMillis();
+    loseLowerRun();
+    simulation.await(
+        scenario.getAdmin().acceptDataLoss(simulation.await(scenario.getAdmin().findDataLoss())));
+
+    simulation.runFor(MERGE_TIMEOUT);
+
+    Increment increment = createIncrement(1).idempotencyKey(toBytes("event"), eventMillis);
+    assertThat(scenario.save(increment).getLong("count")).isOne();
   }
 
   @Test
@@ -288,6 +298,19 @@ class RangeMergeScenarioTest {
 
   private void splitByLoad() {
     scenario.splitByLoad(createLowerPut());
+  }
+
+  private void loseLowerRun() {
+    scenario.save(createLowerPut());
+    scenario.flushTable();
+    Set<Long> lostFileIds = new HashSet<>(listRunFileIds(getLowerRange()));
+    lostFileIds.removeAll(listRunFileIds(scenario.getRange()));
+    scenario.save(createLowerPut());
+    scenario.save(createPut("upper"));
+    scenario.flushTable();
+    assertThat(lostFileIds).hasSize(1).isSubsetOf(listRunFileIds(getLowerRange()));
+    List<Node> servers = scenario.cluster.getServers();
+    servers.forEach(server -> ReplicaFiles.deleteReplicas(server.getMachine(), lostFileIds));
   }
 
   private void blockRequests(Node server) {

@@ -194,6 +194,40 @@ class ReplicaEvidenceScenarioTest {
     scenario.save(Scenario.createPut("later"));
   }
 
+  @Test
+  void reportIncludesALogWhoseRecoveryHasNotFailedYet() {
+    simulation.runFor(Duration.ofSeconds(2));
+    servers.forEach(server -> restart(server, SimulatedDisk::erase));
+    simulation.runUntil(() -> servers.stream().allMatch(scenario.cluster::isReady));
+    declareLost(servers);
+
+    LossReport report = simulation.await(admin.findDataLoss());
+
+    assertThat(report.getRangeCount()).isOne();
+    simulation.await(admin.acceptDataLoss(report));
+    scenario.save(Scenario.createPut("later"));
+  }
+
+  /** The fence waits for its timeout, because a holder does not respond. */
+  @Test
+  void reportIncludesALogWhoseFenceIsRunning() {
+    simulation.runFor(Duration.ofSeconds(2));
+    Node added = scenario.cluster.addServer("");
+    simulation.runUntil(() -> scenario.cluster.isReady(added));
+    followers.get(0).getMachine().cutPower();
+    simulation.runFor(Duration.ofMillis(100));
+    restart(followers.get(1), SimulatedDisk::erase);
+    restart(owner, SimulatedDisk::erase);
+    simulation.runFor(Duration.ofMillis(1500));
+    declareLost(servers);
+
+    LossReport report = simulation.await(admin.findDataLoss());
+
+    assertThat(report.getRangeCount()).isOne();
+    simulation.await(admin.acceptDataLoss(report));
+    assertThat(simulation.await(scenario.observer.get(Scenario.TABLE, Scenario.KEY))).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void statusNamesTheAcceptanceOnlyAfterTheDeclarations(boolean hasLostRun) {
@@ -424,6 +458,27 @@ class ReplicaEvidenceScenarioTest {
         .hasMessageContaining("1 missing");
   }
 
+  /** A later append would restore the file's length, and leave a hole. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkFindsALogThatWasTruncatedUnderARunningServer(boolean hasLaterAppend) {
+    waitUntilHealthy();
+    Node holder = followers.get(0);
+    String name = Iterables.getOnlyElement(listLogsWith(holder, "list"));
+    getDisk(holder).truncateFile(name, 2);
+    if (hasLaterAppend) {
+      scenario.save(Scenario.createPut("later"));
+    }
+
+    simulation.await(
+        scenario.addClient("operator", TIMEOUT).getAdmin().waitUntilReplicated(), TIMEOUT);
+
+    assertThat(scenario.cluster.getMetadata().listNeededReplicas())
+        .doesNotContain(ReplicaFiles.parseReplica(holder.getMachine(), name));
+    restart(owner, SimulatedDisk::erase);
+    assertThat(scenario.readText("list")).isEqualTo("ab");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 20})
   void corruptLogReplicasOfAnIdleClusterAreReportedAndReplaced(int laterGroupCount) {
@@ -486,10 +541,14 @@ class ReplicaEvidenceScenarioTest {
   }
 
   private static void deleteLogWith(Node server, String text) {
+    listLogsWith(server, text).forEach(getDisk(server)::deleteFile);
+  }
+
+  private static List<String> listLogsWith(Node server, String text) {
     SimulatedDisk disk = getDisk(server);
-    listFiles(server, ".log").stream()
+    return listFiles(server, ".log").stream()
         .filter(name -> Bytes.indexOf(disk.readFile(name), Scenario.toBytes(text)) >= 0)
-        .forEach(disk::deleteFile);
+        .toList();
   }
 
   private static void restart(Node server, Consumer<SimulatedDisk> change) {
