@@ -6,7 +6,7 @@
 
 **Cause.** Only `create` and `restore` had the flags of a client.
 
-**Fix.** It takes `--timeout`, two minutes by default, and fails once no read has ended for that long.
+**Fix.** It takes `--timeout`, two minutes by default, and fails once no read has ended for that long. The exit waits 10 s for all blocked threads of a pool, instead of for each.
 
 **Test.** `BackupCommandTest.verifyTimesOutWhileItCannotReadAFile`.
 

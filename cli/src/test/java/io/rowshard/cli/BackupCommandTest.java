@@ -178,12 +178,13 @@ final class BackupCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"snapshots/*.manifest", "runs/*/*"})
-  void verifyTimesOutWhileItCannotReadAFile(String glob, @TempDir Path parent) throws Exception {
+  @ValueSource(strings = {"snapshots", "runs"})
+  void verifyTimesOutWhileItCannotReadAFile(String subdirectory, @TempDir Path parent)
+      throws Exception {
     Path copy = parent.resolve("backup");
     String script =
-        "cp -R \"$0\" \"$1\" && for file in \"$1\"/%s; do rm \"$file\" && mkfifo \"$file\"; done"
-            .formatted(glob);
+        "cp -R \"$0\" \"$1\" && find \"$1\"/%s -type f -exec rm {} ';' -exec mkfifo {} ';'"
+            .formatted(subdirectory);
     assertThat(
             new ProcessBuilder("sh", "-c", script, backup.toString(), copy.toString())
                 .start()

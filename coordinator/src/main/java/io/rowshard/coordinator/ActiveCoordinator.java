@@ -7,6 +7,7 @@ import io.rowshard.coordinator.health.HealthMonitor;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
+import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.Balancer;
 import io.rowshard.coordinator.placement.Drainer;
@@ -39,6 +40,7 @@ import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -176,6 +178,16 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     metrics.updateReplicaGauges(replicas.buildStatus());
     committer.scheduleBatch();
     loop.schedule(tickNanos, this::runTick);
+  }
+
+  OutboundReachability describeOutboundReachability() {
+    List<Server> servers = metadata.getServers().stream().filter(Server::isResponsive).toList();
+    return new OutboundReachability(
+        servers.size(),
+        servers.stream()
+            .filter(server -> clocks.isVoteMissing(server.id))
+            .map(server -> server.info.getPeerAddress())
+            .toList());
   }
 
   private void evaluateHealth() {

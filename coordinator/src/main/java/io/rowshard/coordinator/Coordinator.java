@@ -10,9 +10,12 @@ import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.MetricsSnapshot;
 import io.rowshard.protocol.proto.CommitRequest;
+import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FileIdList;
 import io.rowshard.protocol.proto.GetMetricsResponse;
 import io.rowshard.protocol.proto.HeartbeatRequest;
+import io.rowshard.protocol.proto.ProbeRequest;
+import io.rowshard.protocol.proto.ProbeResponse;
 import io.rowshard.protocol.proto.Reachability;
 import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
@@ -21,12 +24,15 @@ import io.rowshard.protocol.rpc.AuditLog;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Method;
 import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.protocol.rpc.RpcServer;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -131,6 +137,7 @@ public final class Coordinator {
                   .setReachability(describeReachability())
                   .build());
         });
+    rpcServer.register(Methods.PROBE, this::handleProbe);
     long incarnation = loop.getRandom().nextLong();
     rpcServer.register(
         Methods.GET_METRICS,
@@ -141,6 +148,29 @@ public final class Coordinator {
                         MetricsSnapshot.capture(
                             "coordinator", config.getAddress(), incarnation, registry))
                     .build()));
+  }
+
+  /** Tells the active coordinator whether this one can call a server. */
+  private void handleProbe(ProbeRequest request, Responder<ProbeResponse> responder) {
+    RpcChannel channel;
+    try {
+      channel = new RpcChannel(loop, network, Address.parse(request.getPeerAddress()));
+    } catch (IllegalArgumentException e) {
+      responder.fail(Code.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+      return;
+    }
+    Consumer<Boolean> respond =
+        isReachable -> {
+          channel.disconnect();
+          responder.respond(ProbeResponse.newBuilder().setReachable(isReachable).build());
+        };
+    loop.observe(
+        channel.call(
+            Methods.PING,
+            Empty.getDefaultInstance(),
+            MILLISECONDS.toNanos(request.getTimeoutMillis())),
+        response -> respond.accept(true),
+        failure -> respond.accept(false));
   }
 
   /** {@code versionGetter} returns the highest metadata version that the caller has acted on. */
@@ -241,6 +271,14 @@ public final class Coordinator {
         .setCertificateExpired(
             loop.getWallClockMillis() > network.getCertificateExpiryMillis().orElse(Long.MAX_VALUE))
         .build();
+  }
+
+  /** Lists no server on a standby. Call this on the loop. */
+  public OutboundReachability describeOutboundReachability() {
+    ActiveTerm current = activeTerm;
+    return current == null
+        ? new OutboundReachability(0, List.of())
+        : current.coordinator().describeOutboundReachability();
   }
 
   /** Closes the port and ends the term. */

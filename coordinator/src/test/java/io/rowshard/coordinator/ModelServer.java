@@ -49,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -71,6 +72,7 @@ public final class ModelServer {
   HeartbeatResponse lastHeartbeat = HeartbeatResponse.getDefaultInstance();
   public LongConsumer commitLatencyListener = nanos -> {};
   public boolean releasesRanges = true;
+  public BooleanSupplier answersClockReads = () -> true;
   public boolean opensRanges = true;
   public long highestVersion;
 
@@ -124,12 +126,15 @@ public final class ModelServer {
     rpcServer.register(Methods.PROBE, this::handleProbe);
     rpcServer.register(
         Methods.READ_CLOCK,
-        (request, responder) ->
+        (request, responder) -> {
+          if (answersClockReads.getAsBoolean()) {
             responder.respond(
                 ReadClockResponse.newBuilder()
                     .setMachine(info.getMachine())
                     .setWallClockMillis(loop.getWallClockMillis())
-                    .build()));
+                    .build());
+          }
+        });
     try {
       listener = rpcServer.listen(address, 1 << 20);
     } catch (IOException e) {

@@ -96,13 +96,16 @@ final class WorkerPool {
     threads.forEach(LockSupport::unpark);
   }
 
-  void awaitTermination(Duration timeoutPerThread) {
+  void awaitTermination(Duration timeout) {
+    long startNanos = System.nanoTime();
     List<Thread> startedThreads;
     synchronized (this) {
       startedThreads = List.copyOf(threads);
     }
     startedThreads.forEach(
-        thread -> Uninterruptibles.joinUninterruptibly(thread, timeoutPerThread));
+        thread ->
+            Uninterruptibles.joinUninterruptibly(
+                thread, timeout.minusNanos(System.nanoTime() - startNanos)));
   }
 
   private final class Worker {

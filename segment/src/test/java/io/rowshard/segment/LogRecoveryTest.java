@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fencing, and the evidence for a log's end. Durations are in the simulator's virtual time. */
 class LogRecoveryTest {
@@ -176,6 +177,15 @@ class LogRecoveryTest {
     cluster.getServer(serverId).getDisk().setExtraLatency(ofSeconds(2));
 
     log.assertComplete(simulation.await(log.recover(cluster.getServer(2), 0), ofMillis(200)));
+  }
+
+  @Test
+  @ExpectedToFail("A second holder is asked only for a segment that is slower than the median")
+  void leavesASlowHolderOfTheOnlySegment() {
+    log.commitGroups(5);
+    holders.get(1).getDisk().setExtraLatency(ofSeconds(3));
+
+    log.assertComplete(simulation.await(log.recover(newOwner, 0), ofSeconds(2)));
   }
 
   @Test

@@ -217,6 +217,14 @@ public final class ClockMonitor {
         .mapToLong(Interval::earliestMillis);
   }
 
+  /** Returns whether a server has a vote, but has answered no recent request for it. */
+  public boolean isVoteMissing(int serverId) {
+    ServerSource entry = sourcesByServerId.get(serverId);
+    return entry != null
+        && entry.source().hasCompletedCall()
+        && entry.source().findWallClock(loop.getMonotonicNanos()) == null;
+  }
+
   /** Returns the highest limit of the expiry time that a running server holds, or 0. */
   public long findExpiryLimitMillis() {
     return streamLearnedMillis(ReadClockResponse::getExpiryLimitMillis).max().orElse(0);

@@ -3,14 +3,17 @@ package io.rowshard.coordinator.zookeeper;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.coordinator.Coordinator;
+import io.rowshard.coordinator.OutboundReachability;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.ElectionRequest;
 import io.rowshard.protocol.proto.ElectionStatus;
+import io.rowshard.protocol.proto.ProbeRequest;
 import io.rowshard.protocol.proto.Reachability;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class IsolationMonitor {
   /** A timeout closes the connection, and an expired certificate could not open another. */
   private static final long POLL_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private static final int PROBE_TIMEOUT_MILLIS = 1000;
 
   /** A server that looks for the active coordinator may call the standby a few seconds earlier. */
   private static final int REQUIRED_POLL_COUNT = 5;
@@ -81,10 +86,54 @@ final class IsolationMonitor {
         standby.call(Methods.ELECTION, ElectionRequest.getDefaultInstance(), POLL_TIMEOUT_NANOS),
         status -> {
           reports.addReport(standbyAddress, status);
-          finishPoll(
-              findResignationReason(
-                  coordinator.describeReachability(), status, reports.canOthersElectLeader()));
+          Reachability active = coordinator.describeReachability();
+          String reason = findResignationReason(active, status, reports.canOthersElectLeader());
+          if (reason == null && isEquallyReachable(active, status)) {
+            compareOutboundReachability();
+          } else {
+            finishPoll(reason);
+          }
         },
+        failure -> finishPoll(null));
+  }
+
+  /** A standby that fewer servers call would resign in its turn. */
+  private static boolean isEquallyReachable(Reachability active, ElectionStatus standby) {
+    return !active.getCertificateExpired()
+        && standby.getDelayReason().isEmpty()
+        && active.equals(standby.getReachability());
+  }
+
+  /**
+   * Finishes the poll with a reason if a majority of the servers answers the standby, but not this
+   * coordinator. Two majorities overlap, so the reverse cannot hold too.
+   */
+  private void compareOutboundReachability() {
+    OutboundReachability outbound = coordinator.describeOutboundReachability();
+    if (!outbound.isMajority(outbound.unreachableAddresses().size())) {
+      finishPoll(null);
+      return;
+    }
+    CompletableFuture<Integer> reachedCount = CompletableFuture.completedFuture(0);
+    for (String address : outbound.unreachableAddresses()) {
+      ProbeRequest request =
+          ProbeRequest.newBuilder()
+              .setPeerAddress(address)
+              .setTimeoutMillis(PROBE_TIMEOUT_MILLIS)
+              .build();
+      reachedCount =
+          reachedCount.thenCombine(
+              standby.call(Methods.PROBE, request, POLL_TIMEOUT_NANOS),
+              (count, response) -> count + (response.getReachable() ? 1 : 0));
+    }
+    loop.observe(
+        reachedCount,
+        count ->
+            finishPoll(
+                outbound.isMajority(count)
+                    ? "%d of %d servers answer a standby's calls, but not this coordinator's"
+                        .formatted(count, outbound.serverCount())
+                    : null),
         failure -> finishPoll(null));
   }
 

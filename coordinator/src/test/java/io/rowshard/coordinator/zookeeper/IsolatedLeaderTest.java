@@ -11,14 +11,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The coordinators reach each other, but the only server does not reach the active one. */
+/** The coordinators reach each other, but the only server and the active one do not. */
 class IsolatedLeaderTest {
   @TempDir Path directory;
   private final List<CoordinatorProcess> coordinators = new ArrayList<>();
@@ -65,13 +67,29 @@ class IsolatedLeaderTest {
     }
 
     AtomicBoolean hasMap = new AtomicBoolean();
-    startServer(ensemble.listMemberAddresses().get(standbyIndex), hasMap);
+    startServer(
+        List.of(ensemble.listMemberAddresses().get(standbyIndex)),
+        server -> server.mapListener = update -> hasMap.set(true));
 
     Ensemble.waitUntil(hasMap::get);
     assertThat(coordinators.get(standbyIndex).isActive()).isTrue();
   }
 
-  private void startServer(Address coordinator, AtomicBoolean hasMap) throws IOException {
+  /** To the leader, an unanswered call is the same as a connection that it cannot open. */
+  @Test
+  void leaderThatReceivesHeartbeatsButNoResponsesResigns() throws Exception {
+    CoordinatorProcess leader =
+        coordinators.stream().filter(CoordinatorProcess::isActive).findAny().orElseThrow();
+    startServer(
+        ensemble.listMemberAddresses(),
+        server -> server.answersClockReads = () -> !leader.isActive());
+
+    Ensemble.waitUntil(
+        () -> coordinators.stream().anyMatch(other -> other != leader && other.isActive()));
+  }
+
+  private void startServer(List<Address> addresses, Consumer<ModelServer> setup)
+      throws IOException {
     ensemble.runtime.call(
         () -> {
           ModelServer server =
@@ -79,8 +97,8 @@ class IsolatedLeaderTest {
                   ensemble.runtime.getEventLoop(),
                   ensemble.runtime.createNetwork(),
                   ensemble.getServerAddress(0),
-                  List.of(coordinator));
-          server.mapListener = update -> hasMap.set(true);
+                  addresses);
+          setup.accept(server);
           server.register();
           return server;
         });
