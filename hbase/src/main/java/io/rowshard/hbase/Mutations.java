@@ -230,8 +230,7 @@ final class Mutations {
     Map<DeleteTimestamp, io.rowshard.client.Delete> deletes = new LinkedHashMap<>();
     for (Cell cell : cells) {
       byte[] family = CellUtil.cloneFamily(cell);
-      boolean isExact =
-          cell.getType() == Cell.Type.Delete || cell.getType() == Cell.Type.DeleteFamilyVersion;
+      boolean isExact = isVersionDelete(cell);
       if (isExact) {
         Versions.rejectIfAllowed(family, schema, "a delete of one version");
       }
@@ -264,7 +263,11 @@ final class Mutations {
         : delete.maxTimestamp(timestamp.millis());
   }
 
-  private static boolean isFamilyDelete(Cell cell) {
+  static boolean isVersionDelete(Cell cell) {
+    return cell.getType() == Cell.Type.Delete || cell.getType() == Cell.Type.DeleteFamilyVersion;
+  }
+
+  static boolean isFamilyDelete(Cell cell) {
     return cell.getType() == Cell.Type.DeleteFamily
         || cell.getType() == Cell.Type.DeleteFamilyVersion;
   }

@@ -18,7 +18,6 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.BufferedMutatorParams;
 import org.apache.hadoop.hbase.client.Mutation;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An HBase mutator on the connection's buffered client, which sends rows in the background. As in
@@ -33,7 +32,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
   private final int lingerMillis;
   private final Consumer<RowshardBufferedMutator> closeListener;
   private final MutatorFailures failures;
-  private final @Nullable SyncTableWrites syncTableWrites;
+  private final JobWrites jobWrites;
 
   /** Each completes after its write's failure, if any, is in {@link #failures}. */
   private final Set<CompletableFuture<?>> pendingWrites = ConcurrentHashMap.newKeySet();
@@ -49,8 +48,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
     this.lingerMillis = lingerMillis;
     this.closeListener = closeListener;
     failures = new MutatorFailures(parameters.getListener());
-    syncTableWrites =
-        SyncTableWrites.isSyncTableJob(getConfiguration()) ? new SyncTableWrites() : null;
+    jobWrites = JobWrites.createForJob(getConfiguration());
     Unsupported.rejectIf(
         parameters.getOperationTimeout() > 0
             && parameters.getOperationTimeout() < context.timeoutMillis(),
@@ -166,10 +164,10 @@ final class RowshardBufferedMutator implements BufferedMutator {
   /** Validates {@code mutation}, and returns a task that buffers it or records its failure. */
   private Runnable prepareWrite(Mutation mutation, TableCall call) {
     try {
-      List<List<Mutation>> parts =
-          syncTableWrites == null
-              ? List.of(List.of(mutation))
-              : syncTableWrites.splitMutation(mutation);
+      List<List<Mutation>> parts = jobWrites.splitMutation(mutation);
+      if (parts.isEmpty()) {
+        return () -> {};
+      }
       List<io.rowshard.client.Mutation> converted = new ArrayList<>(parts.size());
       for (List<Mutation> steps : parts) {
         converted.add(Mutations.convert(steps, /* needsResult= */ false, call));

@@ -21,7 +21,7 @@ import org.apache.hadoop.hbase.util.Bytes;
  * putting the source's and then deleting exactly the target's. Rowshard keeps one version, so the
  * put has no effect until it is repeated after the delete. Thread-safe.
  */
-final class SyncTableWrites {
+final class SyncTableWrites implements JobWrites {
   private static final String TARGET_TABLE_KEY = "sync.table.target.table.name";
 
   /** Each deleted cell can add a repeated one to its mutation. */
@@ -36,10 +36,11 @@ final class SyncTableWrites {
   }
 
   /**
-   * Returns the steps of each atomic write that {@code mutation} needs. A wide delete is split by
-   * column: the job changes a row in separate mutations, so it does not rely on a row's atomicity.
+   * Splits a wide delete by column: the job changes a row in separate mutations, so it does not
+   * rely on a row's atomicity.
    */
-  synchronized List<List<Mutation>> splitMutation(Mutation mutation) throws IOException {
+  @Override
+  public synchronized List<List<Mutation>> splitMutation(Mutation mutation) throws IOException {
     if (!(mutation instanceof Delete) || mutation.size() <= MAX_DELETED_CELL_COUNT) {
       return List.of(expandMutation(mutation));
     }
