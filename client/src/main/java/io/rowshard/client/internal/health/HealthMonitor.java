@@ -53,6 +53,11 @@ public final class HealthMonitor {
     checkBy(context.alignTimeout(sendNanos + context.tuning().lateNanos()));
   }
 
+  public void recordReadReply(MonitoredServer server) {
+    server.recordReply();
+    channels.recordReadReply(server.getChannel());
+  }
+
   /** Starts the silence checks if the buffer has filled enough. */
   public void recordBufferChange(long nowNanos) {
     if (isCheckingSilence()) {

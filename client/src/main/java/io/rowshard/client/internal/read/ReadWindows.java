@@ -182,7 +182,7 @@ final class ReadWindows {
               send.apply(server.getChannel()),
               response -> {
                 retries.recordProgress();
-                server.recordReply();
+                monitor.recordReadReply(server);
                 finishCall(range, nowNanos);
               },
               failure -> {

@@ -60,6 +60,9 @@ public final class Locator {
   /** The server of an eviction poll has passed its silence checks, so it gets the replacement. */
   private @Nullable RpcChannel replacedPollChannel;
 
+  /** Whether the last fetch has failed, or its answer was too old for a waiter. */
+  private boolean needsOtherSource;
+
   private String lastFailure = "no server has answered";
   private long nextFetchNanos;
   private long minVersion;
@@ -350,7 +353,7 @@ public final class Locator {
     RpcChannel channel =
         silentPollCount > 0
             ? channels.chooseLastResponder(lastSource)
-            : channels.choosePreferred(replacedPollChannel, lastSource);
+            : channels.choosePreferred(findPreferredSource(), lastSource);
     replacedPollChannel = null;
     lastSource = channel.getAddress();
     MapFetch started =
@@ -364,6 +367,16 @@ public final class Locator {
             started.start(),
             response -> handleResponse(started, response),
             failure -> handleFailure(started, failure));
+  }
+
+  /**
+   * The HBase adapter's calls wait for a current map every few seconds. Its first source is the
+   * server of the last read or write, so that they do not depend on an unrelated one.
+   */
+  private @Nullable RpcChannel findPreferredSource() {
+    return waiters.needsCurrentMap() && !needsOtherSource
+        ? channels.getLastUsedChannel()
+        : replacedPollChannel;
   }
 
   private boolean hasOutdatedRoutes() {
@@ -435,7 +448,8 @@ public final class Locator {
       waiters.completeAnswered(finished, deniedTables);
     }
     waiters.failThrough(nowNanos, new RpcException(Code.TIMEOUT, lastFailure));
-    if (waiters.hasWaiterBefore(finished)) {
+    needsOtherSource = waiters.hasWaiterBefore(finished);
+    if (needsOtherSource) {
       nextFetchNanos = staleRetries.recordRefusal(0, nowNanos);
     } else {
       staleRetries.recordProgress();
@@ -447,6 +461,7 @@ public final class Locator {
     endFetch(failed);
     long nowNanos = context.getNowNanos();
     lastFailure = String.valueOf(failure.getMessage());
+    needsOtherSource = true;
     channels.recordFetchFailure(failed.channel.getAddress());
     boolean isSilentBootstrapServer = cache.getVersion() == 0 && isSilent(failed.channel, failure);
     if (isSilentBootstrapServer) {

@@ -31,6 +31,9 @@ public final class ServerChannels {
 
   private @Nullable RpcChannel lastResponder;
 
+  /** Like {@link #lastResponder}, but the reply to a read counts too. */
+  private @Nullable RpcChannel lastUsedChannel;
+
   ServerChannels(
       EventLoop loop, ClusterNetwork network, List<Address> bootstrapServers, LocationCache cache) {
     this.loop = loop;
@@ -105,8 +108,17 @@ public final class ServerChannels {
 
   public void recordReply(RpcChannel channel) {
     lastResponder = channel;
+    lastUsedChannel = channel;
     avoidedUntilNanos.remove(channel.getAddress());
     failedSources.remove(channel.getAddress());
+  }
+
+  public void recordReadReply(RpcChannel channel) {
+    lastUsedChannel = channel;
+  }
+
+  @Nullable RpcChannel getLastUsedChannel() {
+    return lastUsedChannel;
   }
 
   /**
