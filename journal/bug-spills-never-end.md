@@ -6,6 +6,9 @@
 
 **Cause.** A reload leaves a quarter of the pool free for outcomes, so each one spills another live range.
 
-**Open.** No fix was tried. A reload could skip the spill if all of the server's spilled marks fit. Spills stay, because the lockouts that they end were worse.
+**Fix.** `SessionMemory` counts the memory that its spilled marks would take. Once they all fit, a reload requests no spill. They must fit beside the largest requirement that
+waited for spills in the last 10 s, or reloads would take that memory before the write or split is repeated.
 
-**Test.** `SessionMemoryTest.marksThatFitAreReloadedWithoutASpill` is expected to fail.
+**Remaining risk.** The spilled marks of crashed clients count until they expire, also in ranges that nobody writes. A reload doubles a table that is exactly full.
+
+**Tests.** `MarkShortageScenarioTest`, and in `SessionMemoryTest`, `marksThatFitAreReloadedWithoutASpill`, `reloadsLeaveMemoryForOutcomesUntilAllSpilledMarksFit` and `reloadsLeaveMemoryForTheRetryOfARefusedWrite`.

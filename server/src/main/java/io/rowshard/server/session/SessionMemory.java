@@ -31,6 +31,9 @@ public final class SessionMemory {
   /** Below one part in this many of the pool, every table may still double. */
   private static final int LATE_EXPIRY_DIVISOR = 8;
 
+  /** A refused write or split is repeated within this time. */
+  private static final long REFUSAL_EXPIRY_MILLIS = 2 * RangeSessions.MIN_RETENTION_MILLIS;
+
   private final EventLoop loop;
   private final CoalescedTask poller;
   private final MemoryPool pool;
@@ -51,6 +54,14 @@ public final class SessionMemory {
   private long tableBytes;
   private long outcomeBytes;
   private int grantedReservationCount;
+
+  /** The memory that all spilled marks would take. */
+  private long spilledBytes;
+
+  /** The largest recent requirement that had to wait for spills. Reloads leave it free. */
+  private long refusedBytes;
+
+  private long refusalExpiryMillis = Long.MIN_VALUE;
 
   /** The free memory that spills are to reach, or 0. */
   private long targetFreeBytes;
@@ -95,8 +106,15 @@ public final class SessionMemory {
    * Returns whether reloads of spilled marks may {@link #reserve} {@code sizeBytes}. They leave the
    * memory that an outcome of any size needs, or the writes that wait for them could be refused
    * until the next spill. If no spill can free that, a single reload proceeds anyway.
+   *
+   * <p>Once all spilled marks fit, a reload causes no spill, or each would cause the next reload.
+   * Concurrent reloads then leave half of the free memory for outcomes.
    */
   public boolean admitsReload(long sizeBytes, boolean isOnlyReload) {
+    if (tableBytes + spilledBytes + outcomeBytes + getRefusedBytes() <= pool.getLimitBytes()) {
+      targetFreeBytes = 0;
+      return isOnlyReload || sizeBytes + getRefusedBytes() <= pool.getFreeBytes() / 2;
+    }
     long requiredBytes = sizeBytes + getMaxOutcomeBytes() / 2;
     return !tryRequestSpill(requiredBytes)
         && (isOnlyReload || requiredBytes <= pool.getFreeBytes());
@@ -128,7 +146,7 @@ public final class SessionMemory {
         Math.min(RetainedOutcome.computeMemoryBytes(dataBytes), getMaxOutcomeBytes() / 4);
     // The requirement falls if the session's own outcomes are evicted.
     LongSupplier requiredBytes = () -> 2 * (heldBytes.getAsLong() + addedBytes);
-    return !tryRequestSpill(requiredBytes.getAsLong())
+    return !tryAwaitSpill(requiredBytes.getAsLong())
         && requiredBytes.getAsLong() <= pool.getFreeBytes() + outcomeBytes
         && evictUntil(
             () ->
@@ -193,6 +211,10 @@ public final class SessionMemory {
     }
   }
 
+  void addSpilledBytes(long addedBytes) {
+    spilledBytes += addedBytes;
+  }
+
   /** Follows a change of {@code outcomes}, which had {@code oldBytes}, or 0 if they are new. */
   void updateOutcomes(SessionOutcomes outcomes, long oldBytes) {
     pool.resize(oldBytes, outcomes.getMemoryBytes());
@@ -232,13 +254,29 @@ public final class SessionMemory {
     return true;
   }
 
+  /** Like {@link #tryRequestSpill}, and keeps reloads from taking the memory before the retry. */
+  private boolean tryAwaitSpill(long sizeBytes) {
+    if (!tryRequestSpill(sizeBytes)) {
+      return false;
+    }
+    if (sizeBytes >= getRefusedBytes()) {
+      refusedBytes = sizeBytes;
+      refusalExpiryMillis = getNowMillis() + REFUSAL_EXPIRY_MILLIS;
+    }
+    return true;
+  }
+
+  private long getRefusedBytes() {
+    return getNowMillis() < refusalExpiryMillis ? refusedBytes : 0;
+  }
+
   private long getMaxOutcomeBytes() {
     return pool.getLimitBytes() / 2;
   }
 
   /** Evicts nothing while marks can be spilled, or if all outcomes hold less than is missing. */
   private boolean evictUntilFree(long sizeBytes) {
-    return !tryRequestSpill(sizeBytes)
+    return !tryAwaitSpill(sizeBytes)
         && sizeBytes <= pool.getFreeBytes() + outcomeBytes
         && evictUntil(() -> sizeBytes <= pool.getFreeBytes());
   }

@@ -8,8 +8,13 @@ import io.rowshard.server.session.SessionTable.Field;
  * @param deadlineMillis their latest deadline
  * @param monotonicDeadlineMillis their latest monotonic deadline
  * @param monotonicOffsetMillis the most that a mark's monotonic deadline exceeds its deadline
+ * @param memoryBytes the most that their reload adds to the table, including a free slot
  */
-record SpilledMarks(long deadlineMillis, long monotonicDeadlineMillis, long monotonicOffsetMillis) {
+record SpilledMarks(
+    long deadlineMillis,
+    long monotonicDeadlineMillis,
+    long monotonicOffsetMillis,
+    long memoryBytes) {
   /** Summarizes {@code table}, which is not empty. */
   static SpilledMarks summarizeTable(SessionTable table) {
     long maxDeadlineMillis = Long.MIN_VALUE;
@@ -24,7 +29,10 @@ record SpilledMarks(long deadlineMillis, long monotonicDeadlineMillis, long mono
         maxOffsetMillis = Math.max(maxOffsetMillis, monotonicMillis - deadlineMillis);
       }
     }
-    return new SpilledMarks(maxDeadlineMillis, maxMonotonicMillis, maxOffsetMillis);
+    long memoryBytes =
+        SessionTable.computeMemoryBytes(table.getSessionCount() + 1)
+            - SessionTable.computeMemoryBytes(0);
+    return new SpilledMarks(maxDeadlineMillis, maxMonotonicMillis, maxOffsetMillis, memoryBytes);
   }
 
   /** Returns whether both clocks have passed the deadline of every mark. */

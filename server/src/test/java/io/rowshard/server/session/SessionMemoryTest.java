@@ -86,15 +86,48 @@ final class SessionMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A reload leaves a quarter of the pool free",
-      withExceptions = AssertionError.class)
   void marksThatFitAreReloadedWithoutASpill() throws IOException {
     while (pool.getUsedBytes() < 0.8 * LIMIT_BYTES) {
       addRange(new byte[0]).advanceSession(createSessionId(), 1, DEADLINE_MILLIS, NOW);
     }
 
     assertThat(memory.admitsReload(1000, /* isOnlyReload= */ true)).isTrue();
+  }
+
+  @Test
+  void reloadsLeaveMemoryForOutcomesUntilAllSpilledMarksFit() throws IOException {
+    RangeSessions spilled = addRange(new byte[0]);
+    while (spilled.getTableBytes() < LIMIT_BYTES / 4) {
+      spilled.advanceSession(createSessionId(), 1, DEADLINE_MILLIS, NOW);
+    }
+    spilled.startSpill();
+    byte[] unused = spilled.createCheckpoint();
+    spilled.finishSpill();
+    fillWithMarks(0.8);
+    assertThat(memory.admitsReload(1000, /* isOnlyReload= */ true)).isFalse();
+    assertThat(memory.updateSpillTarget()).isPositive();
+
+    spilled.expireSessions(new RangeSessions.Now(2 * DEADLINE_MILLIS, 2 * DEADLINE_MILLIS));
+
+    assertThat(memory.admitsReload(1000, /* isOnlyReload= */ true)).isTrue();
+    assertThat(memory.updateSpillTarget()).isZero();
+  }
+
+  @Test
+  void reloadsLeaveMemoryForTheRetryOfARefusedWrite() throws IOException {
+    fillWithMarks(0.8);
+    assertThat(memory.admitsOutcome(ranges.get(0), CLIENT, LIMIT_BYTES)).isFalse();
+    assertThat(memory.admitsReload(1000, /* isOnlyReload= */ true)).isFalse();
+
+    simulation.runFor(MIN_RETENTION.multipliedBy(2));
+
+    assertThat(memory.admitsReload(1000, /* isOnlyReload= */ true)).isTrue();
+  }
+
+  private void fillWithMarks(double poolShare) throws IOException {
+    while (pool.getUsedBytes() < poolShare * LIMIT_BYTES) {
+      addRange(new byte[0]).advanceSession(createSessionId(), 1, DEADLINE_MILLIS, NOW);
+    }
   }
 
   @Test
