@@ -8,9 +8,12 @@
 
 **Fix.** Any 4 KiB that the client reads renew the deadline, also within a frame.
 
-**Cost.** Slow readers hold response memory for longer.
+**Second bug.** In a model-run attempt to break this, eight slow readers held the response memory, and a fast client's gets of 10 MB timed out.
+`ClientAccount` now measures how much each connection reads in a second. The unread responses of slow ones count only against slow ones, up to the size of the pool.
+Disconnecting them for a waiting client would have let them displace each other again.
 
-**Open.** In a model-run attempt to break this, eight of them made a fast client's gets of 10 MB time out. The fix stays, since without it no slow reader finished. Sending large cells in pages
-was not tried. `slowReadersLeaveMemoryForAFastClientsLargeResponse` is expected to fail.
+**Cost.** Slow readers can hold a further 1/16 of `memory`, off the heap.
 
-**Test.** `AdmissionTest.scarceMemoryDisconnectsNoClientThatReadsSlowly`.
+**Remaining risk.** A new connection counts as fast until it has been slow, so a burst of new slow connections delays large gets until their first responses are read.
+
+**Tests.** In `AdmissionTest`: `scarceMemoryDisconnectsNoClientThatReadsSlowly`, `slowReadersLeaveMemoryForAFastClientsLargeResponse`, `slowReadersHoldAtMostTwiceThePool` and `slowReaderExceedsThePoolOnlyAfterItHasBecomeFast`.

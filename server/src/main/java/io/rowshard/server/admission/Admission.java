@@ -56,6 +56,9 @@ public final class Admission {
 
   private long lastRetryNanos;
 
+  /** The unread responses of the clients that were slow to read them, as of the last poll. */
+  private long slowResponseBytes;
+
   public Admission(EventLoop loop, MemoryBudget budget, long sliceNanos) {
     this.loop = loop;
     this.budget = budget;
@@ -114,13 +117,23 @@ public final class Admission {
     readScheduler.scheduleSlice();
   }
 
-  /** Returns whether there is memory for {@code byteCount} more bytes of responses to a client. */
+  /**
+   * Returns whether there is memory for {@code byteCount} more bytes of responses to a client.
+   *
+   * <p>Slow readers can hold the pool for minutes. Their responses, which are off the heap,
+   * therefore do not count against other clients, up to the size of the pool.
+   */
   public boolean admitsResponse(ClientAccount client, long byteCount) {
-    return budget.responses().admits(client.getResponseBytes() + byteCount);
+    MemoryPool pool = budget.responses();
+    long demandBytes = client.getResponseBytes() + byteCount;
+    return pool.admits(
+        demandBytes,
+        client.isSlowToRead(demandBytes) ? 0 : Math.min(slowResponseBytes, pool.getLimitBytes()));
   }
 
   /** Counts what has been sent to {@code client} as used memory, until the client has read it. */
   private void trackSentResponses(ClientAccount client) {
+    client.measureReadRate(loop.getMonotonicNanos());
     if (client.updateUnreadBytes() && clientsWithUnreadResponses.add(client)) {
       schedulePoll();
     }
@@ -133,8 +146,13 @@ public final class Admission {
   /** Frees what has timed out or been read, and lets the throttled flows try again. */
   private void pollResources() {
     long nowNanos = loop.getMonotonicNanos();
-    clientsWithUnreadResponses.forEach(client -> client.enforceReadTimeout(nowNanos));
+    for (ClientAccount client : clientsWithUnreadResponses) {
+      client.measureReadRate(nowNanos);
+      client.enforceReadTimeout(nowNanos);
+    }
     clientsWithUnreadResponses.removeIf(client -> !client.updateUnreadBytes());
+    slowResponseBytes =
+        clientsWithUnreadResponses.stream().mapToLong(ClientAccount::getSlowResponseBytes).sum();
     if (!clientsWithUnreadResponses.isEmpty()) {
       schedulePoll();
     }

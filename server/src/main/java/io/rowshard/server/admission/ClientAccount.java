@@ -12,6 +12,9 @@ public final class ClientAccount {
 
   static final long READ_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  /** A client is slow if it needs longer to read its responses. */
+  private static final long RATE_WINDOW_NANOS = SECONDS.toNanos(1);
+
   /** A client that has not used its credit or prefetched page by then has paused or vanished. */
   public static final long NEXT_REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
@@ -33,6 +36,14 @@ public final class ClientAccount {
   private long dueOffset;
 
   private long readDeadlineNanos;
+
+  /** The responses whose reading is being timed. */
+  private record RateSample(long startOffset, long endOffset, long deadlineNanos) {}
+
+  private @Nullable RateSample rateSample;
+
+  /** How much the client reads in {@link #RATE_WINDOW_NANOS}. Unlimited until it has been slow. */
+  private long readBytesPerWindow = Long.MAX_VALUE;
 
   ClientAccount(RpcPeer peer, MemoryBudget budget) {
     this.peer = peer;
@@ -97,6 +108,35 @@ public final class ClientAccount {
     budget.responses().resize(unreadBytes, trackedBytes);
     unreadBytes = trackedBytes;
     return unreadBytes > 0;
+  }
+
+  /** Advances the measurement of {@link #readBytesPerWindow}. */
+  void measureReadRate(long nowNanos) {
+    long readOffset = peer.getTransmittedBytes();
+    if (rateSample != null) {
+      long readBytes = readOffset - rateSample.startOffset;
+      if (readOffset >= rateSample.endOffset) {
+        // The time is not extrapolated, because the socket's buffer takes a small response at once.
+        readBytesPerWindow = Math.max(readBytesPerWindow, 2 * readBytes);
+      } else if (nowNanos >= rateSample.deadlineNanos) {
+        readBytesPerWindow = readBytes;
+      } else {
+        return;
+      }
+    }
+    long sentOffset = peer.getSentBytes();
+    rateSample =
+        readOffset < sentOffset
+            ? new RateSample(readOffset, sentOffset, nowNanos + RATE_WINDOW_NANOS)
+            : null;
+  }
+
+  boolean isSlowToRead(long byteCount) {
+    return byteCount > readBytesPerWindow;
+  }
+
+  long getSlowResponseBytes() {
+    return isSlowToRead(unreadBytes) ? unreadBytes : 0;
   }
 
   /** Closes the connection if memory is scarce and the client has stopped reading. */

@@ -19,7 +19,12 @@ public final class MemoryPool {
    * refused first, and however many there are, they leave memory for smaller ones.
    */
   public boolean admits(long demandBytes) {
-    return !isScarce() || 2 * demandBytes <= getFreeBytes();
+    return admits(demandBytes, 0);
+  }
+
+  /** Like {@link #admits(long)}, as if {@code exemptBytes} of the used memory were free. */
+  boolean admits(long demandBytes, long exemptBytes) {
+    return isSpare(-exemptBytes) || 2 * demandBytes <= getFreeBytes() + exemptBytes;
   }
 
   /** Returns whether speculative work may take {@code byteCount} bytes. */

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AdmissionTest {
   private static final int LARGE_BYTES = 1 << 20;
@@ -97,9 +97,6 @@ final class AdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A response holds its memory until it is read",
-      withExceptions = AssertionError.class)
   void slowReadersLeaveMemoryForAFastClientsLargeResponse() {
     List<FakePeer> peers = fillResponseMemory();
     for (int second = 0; second < 30; second++) {
@@ -108,6 +105,40 @@ final class AdmissionTest {
     }
 
     assertThat(trySendResponse(new FakePeer(), 4 * LARGE_BYTES)).isTrue();
+  }
+
+  @Test
+  void slowReadersHoldAtMostTwiceThePool() {
+    List<FakePeer> peers = new ArrayList<>();
+    for (int second = 0; second < 30; second++) {
+      peers.addAll(fillResponseMemory());
+      simulation.runFor(Duration.ofSeconds(1));
+      peers.forEach(peer -> peer.readResponse(ClientAccount.MIN_TRACKED_BYTES));
+    }
+
+    long limitBytes = budget.responses().getLimitBytes();
+    assertThat(budget.responses().getUsedBytes()).isBetween(limitBytes, 2 * limitBytes);
+  }
+
+  @Test
+  void slowReaderExceedsThePoolOnlyAfterItHasBecomeFast() {
+    int responseBytes = 10 * LARGE_BYTES;
+    FakePeer first = new FakePeer();
+    FakePeer second = new FakePeer();
+    assertThat(trySendResponse(first, responseBytes)).isTrue();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(trySendResponse(second, responseBytes)).isTrue();
+    for (int readBytes = 0; readBytes < responseBytes; readBytes += LARGE_BYTES) {
+      first.readResponse(LARGE_BYTES);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(trySendResponse(first, responseBytes)).isFalse();
+
+    first.sendResponse(responseBytes);
+    first.readResponse(responseBytes);
+    simulation.runFor(Duration.ofMillis(20));
+
+    assertThat(trySendResponse(first, responseBytes)).isTrue();
   }
 
   @Test
