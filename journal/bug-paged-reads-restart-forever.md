@@ -8,8 +8,13 @@
 
 **Fix.** The idle time restarts while the response is leaving the server. With only that, 33 gets still failed, presumably because the kernel's send buffer held whole pages.
 
-**Open.** Giving a restarted read the full idle timeout let 39 or 40 gets finish (22c582c1). It was reverted, because `ModelTest` then found a read refused for memory that an idle one held.
+Giving a restarted read the full idle timeout (22c582c1) was reverted: `ModelTest` abandons the reads that a crash restarts, and one then held all read memory for 30 s.
+A server cannot tell a slow client from a vanished one, so no timeout serves both. An idle read for whose memory others wait is now *suspended*. It frees its buffers,
+keeps its snapshot and its next column for 30 s, and reserves memory again for its next page.
 
-**Cost.** A slow reader holds its memory for longer.
+**Cost.** Suspended reads have a pool of 1/240 of `memory`, and pin their runs. A resumed read fetches its buffers again.
 
-**Test.** `LargeRowTest.renewedReadKeepsItsMemoryWhileOthersWait`. `slowClientNeedsNoRestartWhileOthersWait` is expected to fail.
+**Remaining risk.** A read still restarts if that pool is full, if a memtable with a large part of its row is flushed while it is suspended, or if the row is in a run of format version 1.
+
+**Tests.** `ModelTest.matchesReferenceModelWithSuspendedReads`, and in `LargeRowTest`: `renewedReadKeepsItsMemoryWhileOthersWait`, `slowClientNeedsNoRestartWhileOthersWait`,
+`suspendedReadKeepsItsSnapshotAcrossARefusalAndACompaction` and `suspendedReadUsesAMemtableOnlyUntilItsFlush`.

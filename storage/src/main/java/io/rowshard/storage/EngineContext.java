@@ -13,6 +13,7 @@ import io.rowshard.storage.run.ReadQueue;
  * @param workspace only for use on the event loop
  * @param singlePageReads the memory for reads of large rows that fit in one response
  * @param multiPageReads the memory for reads of larger rows
+ * @param suspendedReads the memory for the snapshots of such reads that have freed their buffers
  * @param flushedRows the memory for the large rows that flushes are writing
  * @param mergedRows likewise for merges and repairs, which are paced and must not delay a flush. It
  *     also covers the index partitions that splits sample.
@@ -29,6 +30,7 @@ record EngineContext(
     ReadLimiter reads,
     ReadQueue singlePageReads,
     ReadQueue multiPageReads,
+    ReadQueue suspendedReads,
     ReadQueue flushedRows,
     ReadQueue mergedRows,
     SlicedExecutor pageCompletions) {}

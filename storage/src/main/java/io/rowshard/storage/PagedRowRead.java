@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +12,7 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.storage.entry.EntrySource.Status;
 import io.rowshard.storage.entry.FragmentMerger;
+import io.rowshard.storage.entry.FragmentOrigin;
 import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.FragmentSource.Footprint;
 import io.rowshard.storage.entry.RowProjector;
@@ -18,6 +20,7 @@ import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.run.ReadQueue;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,11 @@ import org.jspecify.annotations.Nullable;
  * <p>The merge holds its input buffers for one round trip per page. While reads wait for memory,
  * pages therefore grow to half the size of those buffers, which at most doubles a reservation and
  * shortens it in proportion to the page.
+ *
+ * <p>A slow client cannot be told from one that has vanished. An idle read for whose memory others
+ * wait is therefore <i>suspended</i>: it frees its buffers, and keeps only its snapshot and its
+ * next column. It ends instead if there is no memory for those, or once a memtable of the snapshot
+ * is freed.
  */
 final class PagedRowRead {
   /** Live cells of the row, and the request that continues after them. See {@link ColumnPage}. */
@@ -51,7 +59,13 @@ final class PagedRowRead {
   /** The output of a merge that has reached the end of a page. */
   private record MergedCells(Slice cells, long examinedBytes, boolean isLast) {}
 
-  /** As {@link RangeStore#READ_IDLE_TIMEOUT_NANOS}, while other reads wait for its memory. */
+  /** What a suspended read keeps instead of its merge. */
+  private record Suspension(Slice nextColumn, ReadQueue.Reservation reservation) {}
+
+  /** The objects of a suspended read, for each of its versions. */
+  private static final int SUSPENDED_BYTES_PER_VERSION = 2 << 10;
+
+  /** How long an idle read keeps the memory for which other reads wait. */
   static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /**
@@ -85,13 +99,24 @@ final class PagedRowRead {
   private final StorageMetrics metrics;
   private final long rangeId;
   private final long id;
+  private final long cutoffMillis;
+  private final long initialReservationBytes;
+  private final int uncontendedPageBytes;
   private final int firstPageBytes;
   private final int contendedPageBytes;
   private final RowProjector projector;
-  private final FragmentMerger merger;
   private final ReadQueue queue;
-  private final ReadQueue.Reservation reservation;
+  private final ReadQueue suspendedReads;
   private final Runnable onEnd;
+
+  /** Of all versions, or empty if one has none. */
+  private final List<FragmentOrigin> origins;
+
+  private ReadQueue.Reservation reservation;
+
+  // Exactly one of these is null.
+  private @Nullable FragmentMerger merger;
+  private @Nullable Suspension suspension;
 
   /** The latest page. It is kept so that a request whose response was lost can be repeated. */
   private CompletableFuture<Page> page = new CompletableFuture<>();
@@ -121,7 +146,13 @@ final class PagedRowRead {
     this.id = id;
     this.onEnd = onEnd;
     int pageBytes = engine.config().rowPageBytes();
+    uncontendedPageBytes = pageBytes;
     laterPageBytes = pageBytes;
+    this.cutoffMillis = cutoffMillis;
+    suspendedReads = engine.suspendedReads();
+    List<FragmentOrigin> knownOrigins =
+        versions.stream().map(FragmentSource::getOrigin).filter(Objects::nonNull).toList();
+    origins = knownOrigins.size() == versions.size() ? knownOrigins : List.of();
     this.projector = projector;
     merger = projector.openMerger(versions, cutoffMillis);
     Footprint total = Footprint.sum(versions);
@@ -133,9 +164,9 @@ final class PagedRowRead {
     contendedPageBytes =
         (int)
             Longs.min(inputBytes / PAGE_COPY_COUNT, total.versionBytes(), MAX_CONTENDED_PAGE_BYTES);
-    reservation =
-        queue.reserve(
-            rangeId, inputBytes + PAGE_COPY_COUNT * Math.min(total.versionBytes(), pageBytes));
+    initialReservationBytes =
+        inputBytes + PAGE_COPY_COUNT * Math.min(total.versionBytes(), pageBytes);
+    reservation = queue.reserve(rangeId, initialReservationBytes);
   }
 
   /** The first page keeps its size, because it competes for the server's response memory. */
@@ -150,18 +181,28 @@ final class PagedRowRead {
   /** Returns the first page. Once it is complete, the read no longer uses any memtable. */
   CompletableFuture<Page> start() {
     CompletableFuture<Page> firstPage = page;
+    loop.observe(awaitMemory(), unused -> mergeCells(), this::fail);
+    return firstPage;
+  }
+
+  private CompletableFuture<Void> awaitMemory() {
     growPagesIfContended();
     if (!reservation.awaitGrant().isDone()) {
       long timeoutNanos =
           queue.getWaitingCount(rangeId) > MAX_WAITING_COUNT_PER_RANGE ? 0 : QUEUE_TIMEOUT_NANOS;
       timer = loop.schedule(timeoutNanos, reservation::release);
     }
-    loop.observe(reservation.awaitGrant(), unused -> mergeCells(), this::fail);
-    return firstPage;
+    return reservation.awaitGrant();
   }
 
-  /** Returns the latest page again or the one after it, or null for any other {@code index}. */
+  /**
+   * Returns the latest page again or the one after it, or null for any other {@code index}. A
+   * suspended read no longer has its latest page.
+   */
   @Nullable CompletableFuture<Page> readPage(int index) {
+    if (suspension != null && page.isDone()) {
+      return index == pageIndex + 1 && canReopen() ? resume(suspension) : null;
+    }
     if (index == pageIndex + 1 && page.isDone()) {
       metrics.continuedPages.increment();
       pageIndex = index;
@@ -172,6 +213,67 @@ final class PagedRowRead {
     return index == pageIndex ? page : null;
   }
 
+  private boolean canReopen() {
+    return !origins.isEmpty() && origins.stream().allMatch(FragmentOrigin::isAvailable);
+  }
+
+  private boolean trySuspend() {
+    if (!canReopen()) {
+      return false;
+    }
+    Slice nextColumn = Slice.of(requireNonNull(merger).copyNextColumn());
+    ReadQueue.Reservation retained =
+        suspendedReads.tryReserve(
+            nextColumn.getLength()
+                + projector.estimateSelectionBytes()
+                + origins.stream()
+                    .mapToLong(origin -> SUSPENDED_BYTES_PER_VERSION + origin.getHeapBytes())
+                    .sum());
+    if (retained == null) {
+      return false;
+    }
+    suspension = new Suspension(nextColumn, retained);
+    merger = null;
+    projector.releaseBuffers();
+    page = CompletableFuture.failedFuture(new IOException("the read is suspended"));
+    reservation.release();
+    return true;
+  }
+
+  /** Returns the next page. If that gets no memory, the read stays suspended for a retry. */
+  private CompletableFuture<Page> resume(Suspension suspended) {
+    cancelTimer();
+    CompletableFuture<Page> nextPage = new CompletableFuture<>();
+    page = nextPage;
+    pageIndex++;
+    List<Runnable> releases = origins.stream().map(FragmentOrigin::retainVersion).toList();
+    laterPageBytes = uncontendedPageBytes;
+    reservation = queue.reserve(rangeId, initialReservationBytes);
+    loop.observe(
+        awaitMemory(),
+        granted -> {
+          metrics.continuedPages.increment();
+          merger =
+              projector.reopenMerger(
+                  origins.stream().map(FragmentOrigin::openFragments).toList(),
+                  cutoffMillis,
+                  suspended.nextColumn);
+          suspension = null;
+          suspended.reservation.release();
+          mergeCells();
+        },
+        refusal -> {
+          pageIndex--;
+          if (isCancelled) {
+            end();
+          } else {
+            startIdleTimer();
+          }
+          nextPage.completeExceptionally(refusal);
+        });
+    return nextPage.whenComplete((result, failure) -> releases.forEach(Runnable::run));
+  }
+
   private void mergeCells() {
     cancelTimer();
     loop.observe(reservation.awaitExcess(), granted -> submitMerge(), this::fail);
@@ -179,8 +281,9 @@ final class PagedRowRead {
 
   private void submitMerge() {
     int pageBytes = pageIndex == 0 ? firstPageBytes : laterPageBytes;
+    FragmentMerger merger = requireNonNull(this.merger);
     loop.observe(
-        loop.submit(EventLoop.Pool.READ, () -> mergePage(pageBytes)),
+        loop.submit(EventLoop.Pool.READ, () -> mergePage(merger, pageBytes)),
         merged ->
             merged.ifPresentOrElse(
                 cells -> pageCompletions.execute(() -> completePage(cells)),
@@ -189,7 +292,7 @@ final class PagedRowRead {
   }
 
   /** Runs on a background thread. Returns nothing if the merge needs a fetch. */
-  private Optional<MergedCells> mergePage(int pageBytes) throws IOException {
+  private Optional<MergedCells> mergePage(FragmentMerger merger, int pageBytes) throws IOException {
     Status status = merger.mergeCells(pageBytes, (long) MAX_EXAMINED_PAGE_COUNT * pageBytes);
     if (status == Status.NEEDS_FETCH) {
       return Optional.empty();
@@ -226,7 +329,9 @@ final class PagedRowRead {
   }
 
   private void checkIdleRead(long deadlineNanos) {
-    if (queue.getWaitingCount() > 0 || loop.getMonotonicNanos() >= deadlineNanos) {
+    boolean canContinue =
+        suspension != null ? canReopen() : (queue.getWaitingCount() == 0 || trySuspend());
+    if (!canContinue || loop.getMonotonicNanos() >= deadlineNanos) {
       end();
     } else {
       reservation.yieldExcessIfDue();
@@ -250,6 +355,9 @@ final class PagedRowRead {
   private void end() {
     cancelTimer();
     reservation.release();
+    if (suspension != null) {
+      suspension.reservation.release();
+    }
     onEnd.run();
   }
 

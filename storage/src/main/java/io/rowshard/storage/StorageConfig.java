@@ -94,6 +94,11 @@ public record StorageConfig(
     return 16 * blockBytes;
   }
 
+  /** Returns the heap for the snapshots of paged reads that have freed their buffers. */
+  public long getSuspendedReadBytes() {
+    return Math.max(1 << 20, cacheBytes / 20);
+  }
+
   /** Returns the heap for the large rows that flushes are writing. Merges have as much again. */
   public long getWrittenRowBytes() {
     return cacheBytes / 8;

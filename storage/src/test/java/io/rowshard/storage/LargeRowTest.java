@@ -26,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows that are stored as fragments and read in pages, at production sizes. */
 class LargeRowTest {
@@ -256,9 +255,6 @@ class LargeRowTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A page in the kernel's send buffer counts as received",
-      withExceptions = AssertionError.class)
   void slowClientNeedsNoRestartWhileOthersWait() {
     writeInterleavedRuns(1);
 
@@ -271,6 +267,50 @@ class LargeRowTest {
       fixture.simulation.runFor(Duration.ofSeconds(1));
     }
     assertThat(readPage(CALLER, ROW, readId, 1).index()).isEqualTo(1);
+  }
+
+  @Test
+  void suspendedReadKeepsItsSnapshotAcrossARefusalAndACompaction() {
+    writeInterleavedRuns(9);
+    deleteColumn("c800");
+    Map<String, String> snapshot = new TreeMap<>(expected);
+    Columns first = readFirstPage();
+    long otherReadId = displaceIdleRead();
+    CompletableFuture<?> refused = fixture.getPageAsync(CALLER, ROW, first.readId(), 1);
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(refused).isCompletedExceptionally();
+    fixture.store.cancelRead(otherReadId, CALLER);
+
+    deleteColumn("c900");
+    putRandomValue("c800", 1);
+    fixture.flush();
+    fixture.compact();
+
+    assertSameCells(fixture.simulation.await(fixture.readRemainingPages(ROW, first)), snapshot);
+    assertThat(fixture.store.getPinnedFiles()).isEmpty();
+  }
+
+  @Test
+  void suspendedReadUsesAMemtableOnlyUntilItsFlush() {
+    writeInterleavedRuns(1);
+    putRandomValue("c500", CONFIG.getLargeEntryBytes());
+    String value = expected.get("c500");
+    long readId = readFirstPage().readId();
+    fixture.store.cancelRead(displaceIdleRead(), CALLER);
+    putRandomValue("c500", 1);
+    assertThat(readPage(CALLER, ROW, readId, 1).cells().get("c500").equals(value)).isTrue();
+
+    fixture.store.cancelRead(displaceIdleRead(), CALLER);
+    fixture.flush();
+
+    assertThat(fixture.engine.getMemtableBytes()).isZero();
+    assertThat(readPage(CALLER, ROW, readId, 2).index()).isZero();
+  }
+
+  /** Starts a read in the memory of the only open one, and returns its ID. */
+  private long displaceIdleRead() {
+    fixture.simulation.runFor(Duration.ofNanos(PagedRowRead.CONTENDED_IDLE_TIMEOUT_NANOS));
+    return readFirstPage().readId();
   }
 
   @Test

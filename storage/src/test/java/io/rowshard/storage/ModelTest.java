@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.client.Comparison;
 import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.CompoundMutation.Check;
@@ -15,8 +16,10 @@ import io.rowshard.protocol.client.CompoundMutation.Step;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.CellSelection;
+import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.storage.RangeStore.Result;
+import io.rowshard.storage.StoreFixture.Columns;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.run.Run;
 import java.time.Duration;
@@ -35,6 +38,7 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -60,6 +64,11 @@ class ModelTest {
     new Scenario(seed).enableTimestampsAndCompounds().concentrateOnReplays().run();
   }
 
+  @Property(tries = 30, seed = "4", shrinking = ShrinkingMode.OFF)
+  void matchesReferenceModelWithSuspendedReads(@ForAll long seed) {
+    new Scenario(seed, /* suspendsReads= */ true).enableTimestampsAndCompounds().run();
+  }
+
   @Test
   void isDeterministicForOneSeed() {
     assertThat(new Scenario(7).run()).isEqualTo(new Scenario(7).run());
@@ -70,6 +79,7 @@ class ModelTest {
     private final StoreFixture fixture;
     private final ReferenceStore expected;
     private final boolean isReadMemoryScarce;
+    private final boolean suspendsReads;
     private final int maxKeyLength;
     private final int flushPercent;
     private final int largeValueInterval;
@@ -87,8 +97,13 @@ class ModelTest {
     private int flushedCount;
 
     Scenario(long seed) {
+      this(seed, /* suspendsReads= */ false);
+    }
+
+    Scenario(long seed, boolean suspendsReads) {
+      this.suspendsReads = suspendsReads;
       random = new Random(seed);
-      isReadMemoryScarce = random.nextInt(5) == 0;
+      isReadMemoryScarce = suspendsReads || random.nextInt(5) == 0;
       int maxFileBytes = choose(200, 2_000, Integer.MAX_VALUE);
       fixture =
           new StoreFixture(
@@ -138,6 +153,8 @@ class ModelTest {
           openLoad();
         } else if (percentile < 75) {
           write();
+        } else if (percentile < 83 && suspendsReads) {
+          getWithSuspensions();
         } else if (percentile < 83) {
           startGet();
         } else if (percentile < 88) {
@@ -384,6 +401,44 @@ class ModelTest {
       CellSelection selection = generateSelection();
       Map<String, String> cells = expected.read(rowKey, selection, getNowMillis());
       checkRead(fixture.getAsync(rowKey, selection), actual -> assertThat(actual).isEqualTo(cells));
+    }
+
+    /** After each page, another read competes for the memory of the idle one. */
+    private void getWithSuspensions() {
+      fixture.simulation.await(flush); // Its end could end a suspended read.
+      String rowKey = generateRowKey();
+      CellSelection selection = generateSelection();
+      Map<String, String> cells = expected.read(rowKey, selection, getNowMillis());
+      GetRequest request =
+          StoreFixture.createGetRequest(toBytes(rowKey)).setSelection(selection).build();
+      Map<String, String> actual = new TreeMap<>();
+      Columns page = tryReadPage(request);
+      for (int index = 0; page != null; index++) {
+        assertThat(page.index()).isEqualTo(index);
+        page.cells().forEach((name, value) -> assertThat(actual.put(name, value)).isNull());
+        if (page.readId() == ColumnPage.NO_READ_ID) {
+          assertThat(actual).isEqualTo(cells);
+          return;
+        }
+        fixture.simulation.runFor(Duration.ofNanos(PagedRowRead.CONTENDED_IDLE_TIMEOUT_NANOS));
+        Columns other = tryReadPage(request);
+        if (other != null) {
+          fixture.store.cancelRead(other.readId(), StoreFixture.CALLER);
+        }
+        page =
+            tryReadPage(
+                request.toBuilder().setReadId(page.readId()).setPageIndex(index + 1).build());
+      }
+    }
+
+    /** Returns null after a permitted failure. */
+    private @Nullable Columns tryReadPage(GetRequest request) {
+      CompletableFuture<Columns> page = fixture.getPageAsync(StoreFixture.CALLER, request);
+      checkRead(page, unused -> {});
+      return fixture
+          .simulation
+          .await(page.handle((columns, failure) -> Optional.ofNullable(columns)))
+          .orElse(null);
     }
 
     /** Half of the reads return whole rows. */

@@ -226,7 +226,7 @@ final class StoreFixture {
         createGetRequest(toBytes(rowKey)).setReadId(readId).setPageIndex(pageIndex).build());
   }
 
-  private CompletableFuture<Columns> getPageAsync(PeerIdentity caller, GetRequest request) {
+  CompletableFuture<Columns> getPageAsync(PeerIdentity caller, GetRequest request) {
     return store.get(request, caller).thenApply(this::decodeColumns);
   }
 

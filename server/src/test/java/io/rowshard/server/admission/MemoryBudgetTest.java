@@ -22,6 +22,7 @@ class MemoryBudgetTest {
             + storage.cacheBytes()
             + storage.loadBytes()
             + storage.pagedReadBytes() * 5 / 4
+            + storage.getSuspendedReadBytes()
             + 2 * storage.getWrittenRowBytes();
 
     assertThat(poolBytes).isLessThanOrEqualTo(MemoryBudget.computeHeapBytes(memoryBytes) * 7 / 8);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A set of column names, as disjoint ranges. Immutable. */
 public final class ColumnSet {
@@ -12,6 +13,8 @@ public final class ColumnSet {
 
   /** A search compares the name of at least one cell in this many. */
   private static final int MAX_STRIDE = 32;
+
+  private static final long HEAP_BYTES_PER_BOUND = 24;
 
   /** A column is in the set if an odd number of these are at most its name. */
   private final byte[][] bounds;
@@ -30,12 +33,27 @@ public final class ColumnSet {
     return bounds.length == 1 && bounds[0].length == 0;
   }
 
+  long estimateHeapBytes() {
+    return Arrays.stream(bounds).mapToLong(bound -> HEAP_BYTES_PER_BOUND + bound.length).sum();
+  }
+
   int getRangeCount() {
     return (bounds.length + 1) / 2;
   }
 
   boolean contains(Slice column) {
     return countBoundsUpTo(column, 0) % 2 == 1;
+  }
+
+  /** Returns the columns of this set from {@code startColumn} on. */
+  ColumnSet selectFrom(Slice startColumn) {
+    int boundCount = countBoundsUpTo(startColumn, 0);
+    Stream<byte[]> start =
+        boundCount % 2 == 1 ? Stream.of(startColumn.toByteArray()) : Stream.empty();
+    return new ColumnSet(
+        Stream.concat(start, Arrays.stream(bounds).skip(boundCount))
+            .map(ByteString::copyFrom)
+            .toList());
   }
 
   /** Receives a range whose {@code end} is exclusive, or empty if it has none. */

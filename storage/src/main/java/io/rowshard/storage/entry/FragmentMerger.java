@@ -200,6 +200,11 @@ public final class FragmentMerger {
     }
   }
 
+  /** Returns the least column that is not merged yet, after {@link Status#READY}. */
+  public byte[] copyNextColumn() {
+    return ready.element().getColumn().toByteArray();
+  }
+
   /** Returns the size of the input that the output fragment has consumed. */
   public long getExaminedBytes() {
     return examinedBytes;

@@ -32,6 +32,11 @@ public interface FragmentSource {
 
   Footprint getFootprint();
 
+  /** Returns null if the version cannot be opened again. */
+  default @Nullable FragmentOrigin getOrigin() {
+    return null;
+  }
+
   /** Lets the source skip cells outside {@code columns}. Called before {@link #next}. */
   default void restrictColumns(ColumnSet columns) {}
 

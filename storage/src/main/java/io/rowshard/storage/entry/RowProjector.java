@@ -19,8 +19,8 @@ public final class RowProjector {
   private final VersionMerger merger = new VersionMerger();
   private final ByteBuilder selectedBytes = new ByteBuilder();
   private final List<Slice> selectedVersions = new ArrayList<>();
-  private final ByteBuilder output = new ByteBuilder();
-  private final Slice result = new Slice();
+  private ByteBuilder output = new ByteBuilder();
+  private Slice result = new Slice();
 
   /** The selected cells of the row, or with a limit per family, of {@link #familyPrefix}. */
   private int cellCount;
@@ -61,6 +61,26 @@ public final class RowProjector {
   public FragmentMerger openMerger(List<FragmentSource> versions, long cutoffMillis) {
     return new FragmentMerger(
         projection.columns().restrictSources(versions), VersionMerger.Mode.COMPLETE, cutoffMillis);
+  }
+
+  /** Returns the heap that remains in use after {@link #releaseBuffers}. */
+  public long estimateSelectionBytes() {
+    return projection.columns().estimateHeapBytes();
+  }
+
+  /** Frees the last result. The row continues with {@link #reopenMerger}. */
+  public void releaseBuffers() {
+    output = new ByteBuilder();
+    result = new Slice();
+  }
+
+  /** Like {@link #openMerger}, for a row whose columns below {@code startColumn} are projected. */
+  public FragmentMerger reopenMerger(
+      List<FragmentSource> versions, long cutoffMillis, Slice startColumn) {
+    return new FragmentMerger(
+        projection.columns().selectFrom(startColumn).restrictSources(versions),
+        VersionMerger.Mode.COMPLETE,
+        cutoffMillis);
   }
 
   /** Returns the cells of the row's next merged fragment. */

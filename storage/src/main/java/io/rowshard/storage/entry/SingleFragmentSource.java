@@ -7,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 /** A version that needs no I/O, as one fragment. */
 public final class SingleFragmentSource implements FragmentSource {
   private final Footprint footprint;
+  private final FragmentOrigin origin;
   private final Slice fragment = new Slice();
   private @Nullable Supplier<Slice> version;
 
   /** Creates a source that calls {@code version} in its first {@link #next}, on that thread. */
-  public SingleFragmentSource(Footprint footprint, Supplier<Slice> version) {
+  public SingleFragmentSource(Footprint footprint, FragmentOrigin origin, Supplier<Slice> version) {
+    this.origin = origin;
     this.footprint = footprint;
     this.version = version;
   }
@@ -19,7 +21,14 @@ public final class SingleFragmentSource implements FragmentSource {
   /** Returns a source of {@code version}, which must not change. An empty slice is no version. */
   public static FragmentSource of(Slice version) {
     return new SingleFragmentSource(
-        new Footprint(version.getLength(), version.getArray().length, 0), () -> version);
+        new Footprint(version.getLength(), version.getArray().length, 0),
+        FragmentOrigin.of(version.getArray().length, () -> of(version)),
+        () -> version);
+  }
+
+  @Override
+  public FragmentOrigin getOrigin() {
+    return origin;
   }
 
   @Override

@@ -358,8 +358,12 @@ public final class Memtable {
     }
   }
 
+  boolean isRetained() {
+    return referenceCount > 0;
+  }
+
   private void checkRetained() {
-    checkState(referenceCount > 0, "a memtable is used after its release");
+    checkState(isRetained(), "a memtable is used after its release");
   }
 
   private void setMemoryBytes(long newMemoryBytes) {

@@ -1,6 +1,7 @@
 package io.rowshard.storage.memtable;
 
 import io.rowshard.storage.entry.ColumnSet;
+import io.rowshard.storage.entry.FragmentOrigin;
 import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.SingleFragmentSource;
 import io.rowshard.storage.entry.Slice;
@@ -11,7 +12,8 @@ import io.rowshard.storage.entry.Slice;
  *
  * @param byteCount the total size of the versions
  */
-public record VersionChain(Memtable memtable, long headAddress, int byteCount) {
+public record VersionChain(Memtable memtable, long headAddress, int byteCount)
+    implements FragmentOrigin {
   /** A read holds copies of the versions, their merge, and a page with the largest cell. */
   private static final int COPY_COUNT = 3;
 
@@ -26,9 +28,26 @@ public record VersionChain(Memtable memtable, long headAddress, int byteCount) {
   }
 
   /** Returns a source that uses the memtable only in its first {@code next}. */
+  @Override
   public FragmentSource openFragments() {
     return new SingleFragmentSource(
         new FragmentSource.Footprint(byteCount, (long) COPY_COUNT * byteCount, 0),
+        this,
         () -> read(new Memtable.Workspace()));
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return 0;
+  }
+
+  @Override
+  public boolean isAvailable() {
+    return memtable.isRetained();
+  }
+
+  @Override
+  public Runnable retainVersion() {
+    return memtable.retain()::release;
   }
 }

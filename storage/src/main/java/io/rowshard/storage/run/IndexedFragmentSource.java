@@ -3,6 +3,7 @@ package io.rowshard.storage.run;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.ColumnSet;
 import io.rowshard.storage.entry.EntrySource.Status;
+import io.rowshard.storage.entry.FragmentOrigin;
 import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.Slice;
 import java.io.IOException;
@@ -21,6 +22,7 @@ final class IndexedFragmentSource implements FragmentSource {
   private final ColumnIndex index;
   private final int fetchBytes;
   private final RunSource blocks;
+  private final FragmentOrigin origin;
 
   /** The fragments that remain to be read after those that {@link #blocks} has selected. */
   private final BitSet laterFragments = new BitSet(0);
@@ -40,6 +42,15 @@ final class IndexedFragmentSource implements FragmentSource {
             ? (int) versionBytes
             : fetchBytes;
     blocks = RunSource.openBlocks(reader, index.fragments(), this.fetchBytes, priority);
+    origin =
+        FragmentOrigin.of(
+            index.fragments().getMemoryBytes(),
+            () -> new IndexedFragmentSource(reader, index, fetchBytes, priority));
+  }
+
+  @Override
+  public FragmentOrigin getOrigin() {
+    return origin;
   }
 
   @Override

@@ -153,6 +153,13 @@ public final class ReadQueue {
     return reservation;
   }
 
+  /** Returns a granted reservation, or null if it would wait or exceed the capacity. */
+  public @Nullable Reservation tryReserve(long byteCount) {
+    return waiting.isEmpty() && reservedBytes + byteCount <= capacityBytes
+        ? reserve(byteCount)
+        : null;
+  }
+
   private void grantMemory() {
     while (!waiting.isEmpty()) {
       Reservation next = waiting.values().iterator().next();
