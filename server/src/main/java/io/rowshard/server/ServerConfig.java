@@ -18,7 +18,8 @@ import java.util.OptionalLong;
  * A server's settings. {@code memoryBytes} sizes every buffer that is not set explicitly.
  *
  * @param listenHost the host that both ports bind to
- * @param rangeMemoryBytes the heap for the objects of ranges, within which coordinators admit them
+ * @param rangeMemoryBytes the heap for the objects of ranges, beyond which they borrow session
+ *     memory
  * @param groupIntervalNanos a cap on the delay that a client permits so that writes share a group
  * @param timeSliceNanos how long writes, and reads, may each run in one iteration of the event loop
  * @param maxLogBytes the log growth within which every range is flushed; bounds recovery time. At
@@ -69,6 +70,11 @@ public record ServerConfig(
    */
   public long computeSplitBytes(long meanStoredBytes) {
     return Math.max(splitBytes, meanStoredBytes / 100);
+  }
+
+  /** Returns the session memory that ranges may take beyond {@code rangeMemoryBytes}. */
+  public long getBorrowableMemoryBytes() {
+    return MemoryBudget.computeSessionBytes(memoryBytes) * 3 / 4;
   }
 
   /** Returns the heap that the pools of a server with {@code memoryBytes} need. */

@@ -3,6 +3,8 @@ package io.rowshard.coordinator.metadata;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.RangeHeap;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -11,7 +13,6 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.function.Function;
 
 /**
@@ -20,21 +21,11 @@ import java.util.function.Function;
  *
  * <p>As in {@link MetadataBudget}, a range grows after its admission. Compaction then fits its runs
  * into the remaining memory, and servers refuse writes if that fails.
+ *
+ * <p>Tables may also borrow most of the servers' session memory. Compaction aims to return it.
  */
 public final class ServerRangeBudget {
-  /** A table's range has a store, a memtable and sessions. */
-  private static final int HEAP_BYTES_PER_TABLE_RANGE = 5 << 10;
-
-  /** A snapshot's range keeps its runs packed. */
-  private static final int HEAP_BYTES_PER_SNAPSHOT_RANGE = 2 << 10;
-
-  /** An open run has a summary, a footer and a garbage estimate of about 2 KiB. */
-  private static final int HEAP_BYTES_PER_RUN = 4 << 10;
-
-  /** The copies of a range's bounds, and of a packed manifest or its file IDs. */
-  private static final int COPY_COUNT = 3;
-
-  /** Compaction aims below the share at which splits stop. */
+  /** Compaction aims below the share at which ranges borrow memory. */
   private static final double TARGET_SHARE = 0.9;
 
   /** At this multiple of their memory, the ranges would take half of a heap after a failover. */
@@ -49,6 +40,12 @@ public final class ServerRangeBudget {
    */
   private long admittedBytes = Long.MAX_VALUE;
 
+  /** The same without borrowed memory. */
+  private long admittedSnapshotBytes = Long.MAX_VALUE;
+
+  /** The session memory that ranges may take beyond {@link #capacityBytes}. */
+  private double borrowableBytes;
+
   private long usedBytes;
   private long tableRangeCount;
 
@@ -59,31 +56,17 @@ public final class ServerRangeBudget {
 
   /** Returns the heap of {@code rangeCount} empty ranges, whose bounds total {@code keyBytes}. */
   public static long estimateEmptyRangeBytes(int rangeCount, long keyBytes) {
-    return (long) rangeCount * HEAP_BYTES_PER_TABLE_RANGE + COPY_COUNT * keyBytes;
-  }
-
-  public static long estimateTableRangeBytes(RangeRecord record) {
-    int keyBytes = record.getStartKey().size() + record.getEndKey().size();
-    return estimateEmptyRangeBytes(1, keyBytes) + estimateOpenRunBytes(record);
-  }
-
-  public static long estimateSnapshotRangeBytes(RangeRecord record) {
-    return HEAP_BYTES_PER_SNAPSHOT_RANGE + (long) COPY_COUNT * record.getSerializedSize();
-  }
-
-  private static long estimateOpenRunBytes(RangeRecord record) {
-    return (long) record.getManifest().getSerializedSize()
-        / MetadataBudget.MANIFEST_BYTES_PER_RUN
-        * HEAP_BYTES_PER_RUN;
+    return RangeHeap.estimateEmptyRangeBytes(rangeCount, keyBytes);
   }
 
   /** Adds a range, or with a {@code sign} of -1 removes it. */
   void countRange(RangeRecord record, boolean isInSnapshot, int sign) {
     if (isInSnapshot) {
-      usedBytes += sign * estimateSnapshotRangeBytes(record);
+      usedBytes += sign * RangeHeap.estimateSnapshotRangeBytes(record);
     } else {
-      usedBytes += sign * estimateTableRangeBytes(record);
-      openRunBytes += sign * estimateOpenRunBytes(record);
+      int runCount = Manifests.countRuns(record.getManifest());
+      usedBytes += sign * RangeHeap.estimateTableRangeBytes(record, runCount);
+      openRunBytes += sign * (runCount * RangeHeap.BYTES_PER_RUN);
       tableRangeCount += sign;
     }
   }
@@ -109,13 +92,31 @@ public final class ServerRangeBudget {
     // No eviction more than doubles the survivors' load.
     long survivorCount =
         Math.min(liveOwners.size(), members.size() - Math.min(reserveCount, members.size() / 2));
-    LongSummaryStatistics capacities =
-        liveOwners.stream()
+    List<ServerInfo> reporters =
+        liveOwners.stream().filter(server -> server.getRangeMemoryBytes() > 0).toList();
+    capacityBytes =
+        reporters.stream()
             .mapToLong(server -> survivorCount * server.getRangeMemoryBytes())
-            .filter(byteCount -> byteCount > 0)
-            .summaryStatistics();
-    admittedBytes = capacities.getMin();
-    capacityBytes = capacities.getCount() == 0 ? Double.POSITIVE_INFINITY : capacities.getAverage();
+            .average()
+            .orElse(Double.POSITIVE_INFINITY);
+    borrowableBytes =
+        reporters.stream()
+            .mapToLong(server -> survivorCount * server.getBorrowableMemoryBytes())
+            .average()
+            .orElse(0);
+    admittedSnapshotBytes =
+        reporters.stream()
+            .mapToLong(server -> survivorCount * server.getRangeMemoryBytes())
+            .min()
+            .orElse(Long.MAX_VALUE);
+    admittedBytes =
+        reporters.stream()
+            .mapToLong(
+                server ->
+                    survivorCount
+                        * (server.getRangeMemoryBytes() + server.getBorrowableMemoryBytes()))
+            .min()
+            .orElse(Long.MAX_VALUE);
   }
 
   /** Returns the size of the largest failure domain, or 0 if no other one could take its ranges. */
@@ -129,7 +130,7 @@ public final class ServerRangeBudget {
     if (usedBytes > MAX_OVERCOMMIT_FACTOR * capacityBytes) {
       return MetadataPressure.NO_WRITES;
     }
-    return usedBytes + HEAP_BYTES_PER_TABLE_RANGE > capacityBytes
+    return usedBytes + RangeHeap.BYTES_PER_TABLE_RANGE > capacityBytes + borrowableBytes
         ? MetadataPressure.NO_SPLITS
         : MetadataPressure.NO_PRESSURE;
   }
@@ -137,18 +138,27 @@ public final class ServerRangeBudget {
   /** Returns the mean number of runs per range of a table for which the servers have memory. */
   int getRunBudget() {
     double freeBytes = TARGET_SHARE * capacityBytes - (usedBytes - openRunBytes);
-    return (int) (freeBytes / Math.max(1, tableRangeCount) / HEAP_BYTES_PER_RUN);
+    return (int) (freeBytes / Math.max(1, tableRangeCount) / RangeHeap.BYTES_PER_RUN);
   }
 
   /** Fails unless ranges with an estimate of {@code addedBytes} fit. */
   public void checkCapacity(long addedBytes) throws RpcException {
-    if (usedBytes + addedBytes > admittedBytes) {
+    checkLimit(addedBytes, admittedBytes);
+  }
+
+  /** Snapshots borrow no memory, because retained ones would keep it and leave tables none. */
+  public void checkSnapshotCapacity(long addedBytes) throws RpcException {
+    checkLimit(addedBytes, admittedSnapshotBytes);
+  }
+
+  private void checkLimit(long addedBytes, long limitBytes) throws RpcException {
+    if (usedBytes + addedBytes > limitBytes) {
       throw new RpcException(
           Code.RESOURCE_EXHAUSTED,
           ("the ranges of all tables and snapshots would need %d bytes of server memory, but %d"
                   + " are available after a failover; delete a snapshot or table, add servers,"
                   + " or raise the setting 'memory' on all servers")
-              .formatted(usedBytes + addedBytes, admittedBytes));
+              .formatted(usedBytes + addedBytes, limitBytes));
     }
   }
 }

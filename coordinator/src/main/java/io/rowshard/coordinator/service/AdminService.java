@@ -9,13 +9,13 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
-import io.rowshard.coordinator.metadata.ServerRangeBudget;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.Balancer;
 import io.rowshard.coordinator.replica.ReplicaOperation;
 import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.RangeHeap;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.BackupCommand;
@@ -380,7 +380,7 @@ public final class AdminService {
     metadata
         .getBudget()
         .getServerBudget()
-        .checkCapacity(ServerRangeBudget.estimateTableRangeBytes(range.decodeRecord()));
+        .checkCapacity(RangeHeap.estimateTableRangeBytes(range.decodeRecord()));
     Range.Split split = new Range.Split(command.getSplitKey());
     if (!split.key().isEmpty() && !Range.isStrictlyInside(range.decodeRecord(), split.key())) {
       throw new RpcException(

@@ -8,10 +8,10 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
-import io.rowshard.coordinator.metadata.ServerRangeBudget;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.cluster.RangeHeap;
 import io.rowshard.protocol.proto.BackupCommand;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
@@ -139,7 +139,7 @@ final class BackupCommands {
     metadata
         .getBudget()
         .getServerBudget()
-        .checkCapacity(ServerRangeBudget.estimateSnapshotRangeBytes(range));
+        .checkSnapshotCapacity(RangeHeap.estimateSnapshotRangeBytes(range));
     metadata.createRange(
         SnapshotAttempt.copyRange(range, range.getManifest(), table),
         chooseOwner(command.getServerId()));

@@ -8,11 +8,11 @@ import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
-import io.rowshard.coordinator.metadata.ServerRangeBudget;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.RangeHeap;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.AdminRequest;
@@ -124,7 +124,11 @@ public final class SnapshotService {
     if (timeMillis == 0) {
       return "the cluster time is not known yet";
     }
-    checkCapacity(sources, ServerRangeBudget::estimateSnapshotRangeBytes);
+    checkCoordinatorCapacity(sources);
+    metadata
+        .getBudget()
+        .getServerBudget()
+        .checkSnapshotCapacity(sumEstimates(sources, RangeHeap::estimateSnapshotRangeBytes));
     attempt =
         new SnapshotAttempt(
             loop,
@@ -148,17 +152,19 @@ public final class SnapshotService {
     return sources;
   }
 
-  private void checkCapacity(List<Table> sources, ToLongFunction<RangeRecord> serverBytesEstimator)
-      throws RpcException {
+  private void checkCoordinatorCapacity(List<Table> sources) throws RpcException {
     List<Range> ranges = sources.stream().flatMap(table -> table.ranges.stream()).toList();
     metadata
         .getBudget()
         .checkCapacity(ranges.size(), ranges.stream().mapToLong(Range::getRecordBytes).sum());
-    metadata
-        .getBudget()
-        .getServerBudget()
-        .checkCapacity(
-            ranges.stream().map(Range::decodeRecord).mapToLong(serverBytesEstimator).sum());
+  }
+
+  private static long sumEstimates(List<Table> sources, ToLongFunction<RangeRecord> estimator) {
+    return sources.stream()
+        .flatMap(table -> table.ranges.stream())
+        .map(Range::decodeRecord)
+        .mapToLong(estimator)
+        .sum();
   }
 
   private Snapshot addTables(
@@ -323,7 +329,11 @@ public final class SnapshotService {
     if (timeMillis == 0) {
       throw new RpcException(Code.UNAVAILABLE, "no majority of the machines agrees on the time");
     }
-    checkCapacity(sources, ServerRangeBudget::estimateTableRangeBytes);
+    checkCoordinatorCapacity(sources);
+    metadata
+        .getBudget()
+        .getServerBudget()
+        .checkCapacity(sumEstimates(sources, RangeHeap::estimateTableRangeBytes));
     tables.checkCanAddTables(baseVersion);
   }
 

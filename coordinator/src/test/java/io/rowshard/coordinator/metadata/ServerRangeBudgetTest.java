@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.RangeHeap;
 import io.rowshard.protocol.proto.MetadataPressure;
-import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.ServerInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,6 +107,39 @@ final class ServerRangeBudgetTest {
     assertThat(budget.getRunBudget()).isGreaterThanOrEqualTo(runCount);
   }
 
+  @Test
+  void borrowableMemoryAdmitsRangesButRaisesNeitherTheRunBudgetNorTheWriteLimit() {
+    List<ServerInfo> servers = createServers(3, 3, 1);
+    budget.setServers(servers);
+    int runBudget = budget.getRunBudget();
+    servers.replaceAll(
+        server -> server.toBuilder().setBorrowableMemoryBytes(2 * SERVER_BYTES).build());
+    budget.setServers(servers);
+
+    assertFreeBytes(6 * SERVER_BYTES);
+    assertThat(budget.getRunBudget()).isEqualTo(runBudget);
+    budget.countRange(createRange(1100), /* isInSnapshot= */ false, 1);
+    assertThat(budget.getPressure()).isEqualTo(MetadataPressure.NO_PRESSURE);
+    budget.countRange(createRange(1100), /* isInSnapshot= */ false, 1);
+    assertThat(budget.getPressure()).isEqualTo(MetadataPressure.NO_WRITES);
+  }
+
+  @Test
+  void runsAreCountedWhateverTheSizeOfTheirManifest() {
+    budget.setServers(createServers(3, 3, 1));
+    RangeRecord.Builder range = createRange(1).toBuilder();
+    range
+        .getManifestBuilder()
+        .setFlushedLsn(-1)
+        .setSessionBytes(-1)
+        .setExpiredFloorMillis(-1)
+        .setPurgedVersion(-1);
+
+    budget.countRange(range.build(), /* isInSnapshot= */ false, 1);
+
+    assertFreeBytes(2 * SERVER_BYTES - RangeHeap.BYTES_PER_TABLE_RANGE - RangeHeap.BYTES_PER_RUN);
+  }
+
   private void assertFreeBytes(long expectedBytes) {
     assertThatCode(() -> budget.checkCapacity(expectedBytes)).doesNotThrowAnyException();
     assertThatThrownBy(() -> budget.checkCapacity(expectedBytes + 1))
@@ -112,10 +147,15 @@ final class ServerRangeBudgetTest {
   }
 
   private static RangeRecord createRange(int runCount) {
-    byte[] packedFiles = new byte[runCount * MetadataBudget.MANIFEST_BYTES_PER_RUN];
-    return RangeRecord.newBuilder()
-        .setManifest(RangeManifest.newBuilder().setPackedFiles(ByteString.copyFrom(packedFiles)))
-        .build();
+    // Random fields give each run its usual 25 bytes in the manifest.
+    Random random = new Random(1);
+    List<RunInfo> runs = new ArrayList<>();
+    for (int index = 0; index < runCount; index++) {
+      RunInfo.Builder run = RunInfo.newBuilder().setNewestTimestampMillis(random.nextInt(1 << 30));
+      run.getFileBuilder().setFileId(random.nextLong()).setLength(random.nextLong());
+      runs.add(run.build());
+    }
+    return RangeRecord.newBuilder().setManifest(Manifests.createManifest(runs)).build();
   }
 
   private static List<ServerInfo> createServers(int serverCount, int machineCount, int rackCount) {

@@ -100,6 +100,10 @@ public final class Manifests {
     return !manifest.getPackedFiles().isEmpty() || manifest.getUnpackedRunsCount() > 0;
   }
 
+  public static int countRuns(RangeManifest manifest) {
+    return hasRuns(manifest) ? listRunFileIds(manifest).size() : 0;
+  }
+
   /** Returns the runs, oldest first. */
   public static List<RunInfo> listRuns(RangeManifest manifest) {
     if (manifest.getPackedFiles().isEmpty()) {

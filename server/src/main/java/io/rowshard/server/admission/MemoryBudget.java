@@ -42,10 +42,15 @@ public record MemoryBudget(
         /* requests= */ new MemoryPool(memoryBytes / 24),
         /* responses= */ new MemoryPool(memoryBytes / 16),
         /* log= */ new MemoryPool(memoryBytes / 32),
-        /* sessions= */ new MemoryPool(memoryBytes / 5),
+        /* sessions= */ new MemoryPool(computeSessionBytes(memoryBytes)),
         /* replay= */ new MemoryPool(memoryBytes / 32),
         /* pending= */ new MemoryPool(memoryBytes * 2 / 15),
         /* memtableBytes= */ memoryBytes / 5);
+  }
+
+  /** Returns the size of the session pool while ranges borrow none of it. */
+  public static long computeSessionBytes(long memoryBytes) {
+    return memoryBytes / 5;
   }
 
   /** Returns the size of the storage engine's cache, from which it derives its other pools. */

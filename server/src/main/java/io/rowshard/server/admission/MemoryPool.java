@@ -4,11 +4,18 @@ import static com.google.common.base.Preconditions.checkState;
 
 /** Counts the bytes of one kind of buffer against a limit. */
 public final class MemoryPool {
-  private final long limitBytes;
+  private final long capacityBytes;
+  private long limitBytes;
   private long usedBytes;
 
   public MemoryPool(long limitBytes) {
+    capacityBytes = limitBytes;
     this.limitBytes = limitBytes;
+  }
+
+  /** Sets the limit to {@code lentBytes} below its initial value. The use may then exceed it. */
+  public void setLentBytes(long lentBytes) {
+    limitBytes = capacityBytes - lentBytes;
   }
 
   /**

@@ -113,6 +113,7 @@ public final class Membership {
                     .setMachine(config.machine())
                     .setRack(config.rack())
                     .setRangeMemoryBytes(config.rangeMemoryBytes())
+                    .setBorrowableMemoryBytes(config.getBorrowableMemoryBytes())
                     .setIncarnation(incarnation))
             .setToken(context.loop().getRandom().nextLong());
     context

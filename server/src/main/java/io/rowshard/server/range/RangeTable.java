@@ -27,6 +27,10 @@ public final class RangeTable {
     return ranges.size();
   }
 
+  public long estimateHeapBytes() {
+    return ranges.values().stream().mapToLong(Range::estimateHeapBytes).sum();
+  }
+
   public void add(Range range) {
     ranges.put(range.getId(), range);
   }

@@ -81,6 +81,14 @@ public final class SessionMemory {
     shortageListener = listener;
   }
 
+  /** Shrinks the pool by {@code lentBytes}, and requests spills if the marks then exceed it. */
+  public void setLentBytes(long lentBytes) {
+    pool.setLentBytes(lentBytes);
+    if (lentBytes > 0) {
+      boolean unused = tryRequestSpill(0);
+    }
+  }
+
   /** Returns how many bytes of marks remain to be spilled. At 0, the shortage has ended. */
   public long updateSpillTarget() {
     long missingBytes = Math.min(getExcessTableBytes(), targetFreeBytes - pool.getFreeBytes());
@@ -90,9 +98,9 @@ public final class SessionMemory {
     return Math.max(0, missingBytes);
   }
 
-  /** Returns whether {@code range} may add a session. A free slot need not wait for spills. */
+  /** Returns whether {@code range} may add a session. A free slot needs no spill. */
   public boolean admitsSession(RangeSessions range) {
-    return admitsDoubling(range) || (!range.isTableFull() && getExcessTableBytes() > 0);
+    return (!range.isTableFull() && getExcessTableBytes() > 0) || admitsDoubling(range);
   }
 
   /** Returns whether the table of {@code range} may grow, or be copied by a split. */

@@ -130,6 +130,7 @@ final class AdmissionTest {
     assertThat(trySendResponse(second, responseBytes)).isTrue();
     for (int readBytes = 0; readBytes < responseBytes; readBytes += LARGE_BYTES) {
       first.readResponse(LARGE_BYTES);
+      second.readResponse(ClientAccount.MIN_TRACKED_BYTES);
       simulation.runFor(Duration.ofSeconds(1));
     }
     assertThat(trySendResponse(first, responseBytes)).isFalse();

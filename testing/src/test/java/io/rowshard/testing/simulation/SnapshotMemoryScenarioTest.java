@@ -28,15 +28,16 @@ class SnapshotMemoryScenarioTest {
           server -> server.memoryBytes(MEMORY_BYTES).rangeMemoryBytes(MEMORY_BYTES));
 
   @Test
-  void defaultBudgetIsAnEighthOfTheHeapOfTheSurvivingServers() {
+  void defaultBudgetIsAnEighthOfTheHeapAndMostSessionMemoryOfTheSurvivingServers() {
     Scenario defaults =
         new Scenario(
             1, Collections.nCopies(SERVER_COUNT, ""), server -> server.memoryBytes(384 << 20));
-    List<byte[]> splitKeys = IntStream.range(1, 14_000).mapToObj(Ints::toByteArray).toList();
+    List<byte[]> splitKeys = IntStream.range(1, 37_000).mapToObj(Ints::toByteArray).toList();
 
     assertThatThrownBy(
             () -> defaults.simulation.await(defaults.getAdmin().createTable("source", splitKeys)))
-        .hasMessageContaining("but %d are available", (SERVER_COUNT - 1) * (32 << 20));
+        .hasMessageContaining(
+            "but %d are available", (SERVER_COUNT - 1) * ((32 << 20) + (384L << 20) / 5 * 3 / 4));
   }
 
   @Test
