@@ -6,11 +6,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import io.rowshard.cli.data.CsvReadOptions.Quoting;
+import io.rowshard.protocol.Limits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.PushbackReader;
 import java.io.UncheckedIOException;
-import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -37,6 +38,11 @@ final class CsvRecordReader implements RecordReader {
   private record ColumnNames(List<String> list, Set<String> set) {}
 
   private static final int HEADER_SEARCH_CHARS = 1 << 16;
+
+  /** Encoding, escaping and quoting at most triple the length of a column name. */
+  private static final int MAX_EXPORT_HEADER_CHARS =
+      CsvRecordWriter.MAX_COLUMN_COUNT * 3 * Limits.MAX_COLUMN_NAME_BYTES;
+
   private static final int FIELD_OVERHEAD_BYTES = 48;
 
   private final boolean checksLineBreaks;
@@ -45,6 +51,7 @@ final class CsvRecordReader implements RecordReader {
   private final CsvHeader header;
   private final Map<FormulaEscaping, ColumnNames> columnNames =
       new EnumMap<>(FormulaEscaping.class);
+  private final LineEndReader input;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
 
@@ -65,8 +72,12 @@ final class CsvRecordReader implements RecordReader {
     RecordReader.skipByteOrderMark(source);
     CSVFormat baseFormat =
         CSVFormat.RFC4180.builder().setIgnoreSurroundingSpaces(!options.isRaw).get();
-    CsvHeader found = CsvHeader.find(peekPrefix(source), baseFormat, options, readOptions);
-    parser = found.format().parse(source);
+    String prefix = readPrefix(source);
+    CsvHeader found = CsvHeader.find(prefix, baseFormat, options, readOptions);
+    PushbackReader wholeSource = new PushbackReader(source, prefix.length());
+    wholeSource.unread(prefix.toCharArray());
+    input = new LineEndReader(wholeSource);
+    parser = found.format().parse(input);
     records = parser.iterator();
     for (List<String> title : found.titles()) {
       readFields();
@@ -152,15 +163,19 @@ final class CsvRecordReader implements RecordReader {
                 : header.fields());
   }
 
-  private static String peekPrefix(BufferedReader source) throws IOException {
-    CharBuffer prefix = CharBuffer.allocate(HEADER_SEARCH_CHARS);
-    source.mark(HEADER_SEARCH_CHARS);
-    boolean hasInput = true;
-    while (hasInput && prefix.hasRemaining()) {
-      hasInput = source.read(prefix) >= 0;
+  /** Reads the text in which to search the header. It includes the whole header of an export. */
+  private static String readPrefix(BufferedReader source) throws IOException {
+    StringBuilder prefix = new StringBuilder();
+    int maxLength = MAX_EXPORT_HEADER_CHARS;
+    boolean isQuoted = false;
+    for (int next; prefix.length() < maxLength && (next = source.read()) >= 0; ) {
+      prefix.append((char) next);
+      isQuoted ^= next == '"';
+      if (!isQuoted && (next == '\n' || next == '\r')) {
+        maxLength = Math.min(maxLength, Math.max(HEADER_SEARCH_CHARS, prefix.length() + 1));
+      }
     }
-    source.reset();
-    return prefix.flip().toString();
+    return prefix.toString();
   }
 
   private ColumnNames getColumnNames(FormulaEscaping escaping) {
@@ -248,6 +263,7 @@ final class CsvRecordReader implements RecordReader {
   private final class Line implements InputRecord {
     private final long lineNumber;
     private final List<String> fields;
+    private final boolean isUnterminated = input.hasEndedInsideLine();
 
     Line(long lineNumber, List<String> fields) {
       this.lineNumber = lineNumber;
@@ -262,6 +278,10 @@ final class CsvRecordReader implements RecordReader {
     @Override
     public FileRecord parseFields() {
       boolean hasMetadata = metadataIndex >= 0 && metadataIndex < fields.size();
+      checkArgument(
+          hasMetadata || metadataIndex < 0 || !isUnterminated,
+          "the file ends before this record's field %s, so it may be truncated; if the record is complete, end it with a line break",
+          RecordMetadata.FIELD);
       RecordMetadata metadata = RecordMetadata.parse(hasMetadata ? fields.get(metadataIndex) : "");
       if (checksLineBreaks) {
         checkLineBreaks();

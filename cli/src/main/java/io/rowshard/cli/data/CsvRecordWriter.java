@@ -18,7 +18,7 @@ import java.util.TreeSet;
  */
 final class CsvRecordWriter implements RecordWriter {
   /** The most that a spreadsheet shows. */
-  private static final int MAX_COLUMN_COUNT = 16_384;
+  static final int MAX_COLUMN_COUNT = 16_384;
 
   private final Writer writer;
   private final FileOptions options;

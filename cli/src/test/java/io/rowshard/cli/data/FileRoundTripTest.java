@@ -26,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.commons.csv.CSVFormat;
@@ -165,6 +166,32 @@ final class FileRoundTripTest {
             openText(csv), new FileOptions(), new CsvReadOptions(), new PrintWriter(warnings)));
 
     assertThat(warnings.toString()).contains("line 3 may be a header");
+  }
+
+  @Test
+  void exportThatEndsInsideAValueHasThatRecordRejected() throws IOException {
+    String csv = "key,n,_rowshard\r\na,1\r\nb,123";
+    RecordReader reader = openCsv(csv);
+
+    assertThat(reader.readRecord().parseFields().fields()).containsEntry("n", "1");
+    assertThatIllegalArgumentException()
+        .isThrownBy(reader.readRecord()::parseFields)
+        .withMessageContaining("may be truncated");
+    assertThat(readRows(openCsv(csv + "\n"))).hasSize(2);
+    assertThat(readRows(openCsv(csv + ","))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"depot number %d", "\"Oslo, depot\r\n%d\""})
+  void exportMayHaveTheMostColumnsThatExportWrites(String nameFormat) throws IOException {
+    int columnCount = CsvRecordWriter.MAX_COLUMN_COUNT;
+    String header =
+        IntStream.range(0, columnCount)
+            .mapToObj(nameFormat::formatted)
+            .collect(Collectors.joining(",", "vin,", ",_rowshard\r\n"));
+
+    assertThat(readRows(openCsv(header + "a," + "1,".repeat(columnCount) + "key-column=vin\r\n")))
+        .hasSize(1);
   }
 
   @Test
