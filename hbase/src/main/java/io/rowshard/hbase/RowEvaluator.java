@@ -24,6 +24,10 @@ final class RowEvaluator {
   private final Filter filter;
   private final boolean isPassThrough;
   private final boolean isReversed;
+
+  /** Whether only the filter's essential families decide on a row, which is HBase's default. */
+  private final boolean loadsFamiliesOnDemand;
+
   private final int familyOffset;
   private final long familyEnd;
 
@@ -34,6 +38,8 @@ final class RowEvaluator {
 
   RowEvaluator(Scan scan) throws IOException {
     isReversed = scan.isReversed();
+    // HBase refuses a reversed scan that would load a family on demand.
+    loadsFamiliesOnDemand = !isReversed && !Boolean.FALSE.equals(scan.getLoadColumnFamiliesOnDemandValue());
     familyOffset = Math.max(0, scan.getRowOffsetPerColumnFamily());
     int familyLimit = scan.getMaxResultsPerColumnFamily();
     familyEnd = familyLimit < 0 ? Long.MAX_VALUE : (long) familyOffset + Math.max(1, familyLimit);
@@ -53,22 +59,38 @@ final class RowEvaluator {
       return cells;
     }
     cells.removeIf(this::isBeforeHint);
+    List<List<Cell>> essentialFamilies = new ArrayList<>();
+    List<List<Cell>> deferredFamilies = new ArrayList<>();
+    for (int start = 0, end = 1; start < cells.size(); end++) {
+      if (end == cells.size() || !CellUtil.matchingFamily(cells.get(start), cells.get(end))) {
+        boolean isEssential =
+            !loadsFamiliesOnDemand
+                || filter.isFamilyEssential(CellUtil.cloneFamily(cells.get(start)));
+        (isEssential ? essentialFamilies : deferredFamilies).add(cells.subList(start, end));
+        start = end;
+      }
+    }
     List<Cell> accepted = new ArrayList<>();
-    if (cells.isEmpty()) {
+    if (essentialFamilies.isEmpty()) {
       return accepted;
     }
-    if (!filter.filterAllRemaining() && !filter.filterRowKey(cells.get(0))) {
-      for (int start = 0, end = 1; start < cells.size(); end++) {
-        if (end == cells.size() || !CellUtil.matchingFamily(cells.get(start), cells.get(end))) {
-          evaluateFamily(cells.subList(start, end), accepted);
-          start = end;
-        }
+    if (!filter.filterAllRemaining() && !filter.filterRowKey(essentialFamilies.get(0).get(0))) {
+      for (List<Cell> family : essentialFamilies) {
+        evaluateFamily(family, accepted);
       }
+      boolean includesDeferredFamilies = !accepted.isEmpty() && !deferredFamilies.isEmpty();
       if (filter.hasFilterRow()) {
         filter.filterRowCells(accepted);
       }
-      if (!accepted.isEmpty() && filter.filterRow()) {
+      // If filterRowCells removed every cell, HBase omits filterRow, and so returns the deferred
+      // families of a row that the filter rejects. That bug is not reproduced.
+      if ((!accepted.isEmpty() || includesDeferredFamilies) && filter.filterRow()) {
         accepted.clear();
+      } else if (includesDeferredFamilies) {
+        for (List<Cell> family : deferredFamilies) {
+          evaluateFamily(family, accepted);
+        }
+        accepted.sort(COMPARATOR);
       }
     }
     filter.reset();
