@@ -3,6 +3,7 @@ package io.rowshard.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,9 @@ public final class WriteResult {
   private final long timestampMillis;
   private final boolean isApplied;
   private final boolean isDuplicate;
+
+  /** True for the client's results. The constructors also accept unsorted or repeated columns. */
+  private final boolean hasAscendingColumns;
 
   /** Creates an increment's result from parallel arrays. Takes ownership of {@code columns}. */
   public WriteResult(byte[][] columns, long[] values) {
@@ -48,6 +52,8 @@ public final class WriteResult {
     this.timestampMillis = timestampMillis;
     this.isApplied = isApplied;
     this.isDuplicate = isDuplicate;
+    hasAscendingColumns =
+        Comparators.isInStrictOrder(Arrays.asList(columns), Arrays::compareUnsigned);
   }
 
   /**
@@ -123,6 +129,11 @@ public final class WriteResult {
   }
 
   private int findColumn(byte[] column) {
+    int index =
+        hasAscendingColumns ? Arrays.binarySearch(columns, column, Arrays::compareUnsigned) : -1;
+    if (index >= 0) {
+      return index;
+    }
     for (int i = columns.length - 1; i >= 0; i--) {
       if (Arrays.equals(columns[i], column)) {
         return i;

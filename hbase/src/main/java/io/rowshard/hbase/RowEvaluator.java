@@ -39,7 +39,8 @@ final class RowEvaluator {
   RowEvaluator(Scan scan) throws IOException {
     isReversed = scan.isReversed();
     // HBase refuses a reversed scan that would load a family on demand.
-    loadsFamiliesOnDemand = !isReversed && !Boolean.FALSE.equals(scan.getLoadColumnFamiliesOnDemandValue());
+    loadsFamiliesOnDemand =
+        !isReversed && !Boolean.FALSE.equals(scan.getLoadColumnFamiliesOnDemandValue());
     familyOffset = Math.max(0, scan.getRowOffsetPerColumnFamily());
     int familyLimit = scan.getMaxResultsPerColumnFamily();
     familyEnd = familyLimit < 0 ? Long.MAX_VALUE : (long) familyOffset + Math.max(1, familyLimit);

@@ -104,7 +104,9 @@ final class RowEvaluatorTest {
     for (List<Cell> row : ROWS) {
       for (Cell cell : evaluator.evaluateRow(new ArrayList<>(row))) {
         accepted.add(
-            Bytes.toString(CellUtil.cloneRow(cell)) + "/" + Bytes.toString(CellUtil.cloneFamily(cell)));
+            Bytes.toString(CellUtil.cloneRow(cell))
+                + "/"
+                + Bytes.toString(CellUtil.cloneFamily(cell)));
       }
     }
     return accepted;
