@@ -15,7 +15,7 @@ because repair, garbage collection and loss reports would each have to know it.
 
 **Cost.** Two stored fields, and one copy of the records each time that the log grows by its limit. A loss report for copies has no start time.
 
-**Not changed.** Three events still close the log: a failure that another owner may not have, an operator's move or drain, and `accept-loss`.
+**Not changed.** Three events still close the log: a failure that another owner may not have, an operator's drain, and `accept-loss`.
 The last restarts the log of every owner of a lost run, with or without pending records.
 
 **Tests:** `RangeIsolationScenarioTest.putToARangeWithALostRunFailsOverNoOtherRange`, `PendingCopyScenarioTest`, `PendingRecordCopierTest`.

@@ -16,5 +16,5 @@ the active coordinator. Each row is one run, beside other work with a load avera
 **Cause.** It is not proven. The stall appeared only with saturated cores. It was shorter when the failed ranges never returned, which points to the work of the failover
 and not to a wait for those ranges. A range that has closed for a move does wait for the next coordinator.
 
-**Open.** No wait of a healthy range on a failed one was found, so nothing was changed. A lower priority for replays would lengthen the failover. There is no test,
-since the stall depends on CPU time.
+**Open.** No wait of a healthy range on a failed one was found, so nothing was changed. A lower priority for replays would lengthen the failover. A
+[simulated failover](open-bug-tests.md) on busy CPUs shows such a stall.

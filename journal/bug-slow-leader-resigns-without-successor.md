@@ -14,4 +14,4 @@ still needs that disk. The leader may miss a partition that began in the last 2.
 **Test:** `StalledMemberTest.leaderWithAHungLogContinuesIfItsStandbysCannotReachEachOther`, `CoordinatorReportsTest`.
 
 **Open:** With syncs of 4 s on the leader and 1.5 s on both standbys, the leader resigned for missed pings, and none was active 50 s later. a0193c9c does the
-same. With 3 s and 0.8 s, a successor was elected. This has no test.
+same. With 3 s and 0.8 s, a successor was elected. `SlowSyncTest` shows [a cause](open-bug-tests.md).

@@ -3,8 +3,10 @@ package io.rowshard.cli;
 import static io.rowshard.cli.CommandResult.runCommand;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.collect.ObjectArrays;
+import io.rowshard.client.Row;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.TableOptions;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -23,6 +26,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A command that exits with 0 has stored or printed exactly what its arguments and files say. */
 @Timeout(300)
@@ -148,6 +153,27 @@ final class DataFidelityTest {
     expectExitCode(0, "import", table, file + ".rejected.csv", "--reset-timestamps");
 
     expectExitCode(0, "get", table, "r");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A row above 16 MiB is written in several mutations",
+      withExceptions = MultipleFailuresError.class)
+  void rejectedRecordAbove16MibStoresNoCell() throws IOException {
+    expectExitCode(0, "table", "alter", table, "--time-to-live=1d", "--yes");
+    String value = "x".repeat(9 << 20);
+    Path file =
+        Files.writeString(
+            directory.resolve("large.csv"),
+            "key,a,b,_rowshard\nr,%s,%s,timestamp=%d&cell-timestamp=10.b\n"
+                .formatted(value, value, System.currentTimeMillis()));
+
+    assertThat(expectExitCode(4, "import", table, file).error()).contains("has already expired");
+
+    try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
+      Optional<Row> row = client.get(table, new byte[] {'r'});
+      assertSoftly(softly -> softly.assertThat(row).isEmpty());
+    }
   }
 
   @Test
