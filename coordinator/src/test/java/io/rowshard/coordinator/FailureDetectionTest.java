@@ -309,6 +309,7 @@ class FailureDetectionTest {
   @ValueSource(booleans = {true, false})
   void unreadableRangesStayWhileAllTheirHoldersMayBeStalled(boolean areHoldersStalled) {
     ControlPlane cluster = new ControlPlane(6, 60);
+    addRuns(cluster.servers.get(0), cluster.servers.subList(2, 5));
     cluster
         .servers
         .subList(2, 6)
@@ -318,6 +319,25 @@ class FailureDetectionTest {
     cluster.runForSeconds(20);
 
     assertThat(cluster.getCount("moves") == 0).isEqualTo(areHoldersStalled);
+  }
+
+  @Test
+  void unreadableRangesMoveWhileOnlyOtherServersAreStalled() {
+    ControlPlane cluster = new ControlPlane(8, 80);
+    ModelServer owner = cluster.servers.get(0);
+    addRuns(owner, cluster.servers.subList(1, 4));
+    cluster.servers.subList(4, 8).forEach(server -> server.health.setLogStallMillis(10_000));
+    List<Long> rangeIds = listRangeIds(cluster).get(0);
+    rangeIds.forEach(owner.health::addUnreadableRangeIds);
+
+    cluster.runForSeconds(20);
+
+    assertThat(listRangeIds(cluster).get(0)).doesNotContainAnyElementsOf(rangeIds);
+  }
+
+  private static void addRuns(ModelServer owner, List<ModelServer> holders) {
+    List<Integer> holderIds = holders.stream().map(ModelServer::getServerId).toList();
+    List.copyOf(owner.getRanges()).forEach(range -> owner.addRun(range.getRangeId(), holderIds));
   }
 
   @Test

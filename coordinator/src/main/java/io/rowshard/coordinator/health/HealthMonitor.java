@@ -11,6 +11,7 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.Drainer;
+import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -91,6 +92,7 @@ public final class HealthMonitor {
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),
         server.isLeaving(),
+        server.info.getState() == ServerInfo.State.DECOMMISSIONED,
         failedOpen,
         measureUnconfirmedNanos(requireNonNull(server.log)));
   }

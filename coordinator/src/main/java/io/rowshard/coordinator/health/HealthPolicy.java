@@ -29,7 +29,8 @@ import java.util.stream.Collectors;
  * <p>Fencing makes any eviction safe, so each decision is about cost. An eviction helps only if the
  * fault is that server's own and the others can carry its load. A symptom that many servers share
  * is therefore treated as an outage, and a server under extra load has longer timeouts. The loss of
- * one rack is a single fault, however many servers it has.
+ * one rack is a single fault, however many servers it has. No other server depends on a
+ * decommissioned one, so it counts neither as a fault nor in the cluster's size.
  */
 final class HealthPolicy {
   /** How long the recoveries after an eviction load the cluster, in stall timeouts. */
@@ -166,9 +167,9 @@ final class HealthPolicy {
    * have run without interruption, or the rack may just be the last to return from an outage.
    */
   private List<Member> findLostRack() {
-    List<Member> running = selectMembers(SERVING, STALLED);
+    List<Member> running = excludeDecommissioned(selectMembers(SERVING, STALLED));
     Map<String, List<Member>> silentRacks =
-        selectMembers(SILENT, MISSING, IN_OUTAGE).stream()
+        excludeDecommissioned(selectMembers(SILENT, MISSING, IN_OUTAGE)).stream()
             .filter(member -> !member.observed.rack().isEmpty())
             .collect(
                 Collectors.groupingBy(
@@ -183,8 +184,9 @@ final class HealthPolicy {
             .mapToLong(member -> member.observed.lastReturnNanos())
             .filter(nanos -> nanos == 0 || nowNanos - nanos >= config.startupGraceNanos())
             .count();
-    long serverCount = members.size() + countEvictedServers();
-    int faultCount = members.size() - running.size() - rack.size() + 1;
+    int memberCount = excludeDecommissioned(members).size();
+    long serverCount = memberCount + countEvictedServers();
+    int faultCount = memberCount - running.size() - rack.size() + 1;
     return 2 * uninterruptedCount >= serverCount && faultCount <= getMaxFaultCount(serverCount)
         ? rack
         : List.of();
@@ -192,7 +194,7 @@ final class HealthPolicy {
 
   /** When many servers are missing, a restart or a network fault is more likely than their loss. */
   private void detectOutage(List<Member> lostRack) {
-    List<Member> missing = selectMembers(MISSING);
+    List<Member> missing = excludeDecommissioned(selectMembers(MISSING));
     if (missing.isEmpty()) {
       return;
     }
@@ -228,8 +230,9 @@ final class HealthPolicy {
       return;
     }
     // One round at most doubles the survivors' load.
-    if (failed.size() > survivors.size()) {
-      failed = failed.subList(0, survivors.size());
+    List<Member> failedInService = excludeDecommissioned(failed);
+    if (failedInService.size() > survivors.size()) {
+      failed = failedInService.subList(0, survivors.size());
       graceEndNanos = nowNanos + config.startupGraceNanos();
     }
     for (Member member : failed) {
@@ -389,7 +392,9 @@ final class HealthPolicy {
   private void evictServer(Member member, Cause cause) {
     Evict eviction = new Evict(member.observed.serverId(), cause, nowNanos);
     actions.add(eviction);
-    recentEvictions.add(eviction);
+    if (!member.observed.decommissioned()) {
+      recentEvictions.add(eviction);
+    }
     member.health = member.health.withCondition(EVICTED, nowNanos).withSlowness(Slowness.NONE);
     quarantineServer(member, 1, cause == Cause.CRASH);
   }
@@ -417,11 +422,13 @@ final class HealthPolicy {
 
   /** Returns whether more than a quarter of the servers, and more than two, have a fault. */
   private boolean isWidespread(List<Member> affected) {
-    if (affected.isEmpty()) {
+    int affectedCount = excludeDecommissioned(affected).size();
+    if (affectedCount == 0) {
       return false;
     }
     long evictedCount = countEvictedServers();
-    return affected.size() + evictedCount > getMaxFaultCount(members.size() + evictedCount);
+    return affectedCount + evictedCount
+        > getMaxFaultCount(excludeDecommissioned(members).size() + evictedCount);
   }
 
   private static long getMaxFaultCount(long serverCount) {
@@ -456,6 +463,10 @@ final class HealthPolicy {
             .limit(Limits.REPLICA_COUNT)
             .count()
         == Limits.REPLICA_COUNT;
+  }
+
+  private static List<Member> excludeDecommissioned(List<Member> servers) {
+    return servers.stream().filter(member -> !member.observed.decommissioned()).toList();
   }
 
   private List<Member> selectMembers(Condition... conditions) {

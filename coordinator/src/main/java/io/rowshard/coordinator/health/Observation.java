@@ -10,6 +10,7 @@ package io.rowshard.coordinator.health;
  * @param blockedByOtherRacks whether its log lacks a working server in any other rack
  * @param latencyMillis its highest recent write or heartbeat latency
  * @param leaving whether an operator has asked it to give up its ranges
+ * @param decommissioned whether it has given up all its ranges and replicas
  * @param failedOpen whether another server has just opened a range that this one could not open
  * @param unconfirmedNanos for how long it has lacked a table's change without getting a newer map
  */
@@ -26,5 +27,6 @@ record Observation(
     double rowsPerSecond,
     int rangeCount,
     boolean leaving,
+    boolean decommissioned,
     boolean failedOpen,
     long unconfirmedNanos) {}

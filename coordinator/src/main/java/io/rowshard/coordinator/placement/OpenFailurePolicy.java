@@ -6,6 +6,8 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.ExponentialBackoff;
 import java.util.LinkedHashMap;
@@ -111,15 +113,23 @@ public final class OpenFailurePolicy {
         && !(range.request instanceof Range.Move)
         && nowNanos - failures.firstFailureNanos >= timeoutNanos
         && isMoveAllowed(nowNanos)
-        && !(range.isOpen() && mayAllHoldersBeStalled())) {
+        && !(range.isOpen() && mayAllHoldersBeStalled(range))) {
       moveRange(range, failures);
     }
   }
 
   /** No new owner could then open the range, which still saves puts where it is. */
-  private boolean mayAllHoldersBeStalled() {
-    return metadata.getServers().stream().filter(server -> server.health.isStalled()).count()
-        >= Server.MIN_MACHINE_COUNT;
+  private boolean mayAllHoldersBeStalled(Range range) {
+    return Manifests.listRunFiles(range.decodeRecord().getManifest()).stream()
+        .anyMatch(
+            file ->
+                file.getServerIdsList().stream().filter(this::isServing).count()
+                    < Replicas.getRequiredCount(file));
+  }
+
+  private boolean isServing(int serverId) {
+    Server server = metadata.getServer(serverId);
+    return server != null && server.isResponsive() && !server.health.isStalled();
   }
 
   private boolean isMoveAllowed(long nowNanos) {

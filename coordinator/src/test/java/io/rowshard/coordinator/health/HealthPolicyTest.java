@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Runs the policy alone for 60 s. An event is {@code SECONDS SYMPTOM SERVERS}, and lasts until the
  * same server's next one. Each server starts with 20 ranges. A size of {@code 12/3} means 12
- * servers in 3 racks of consecutive IDs, and {@code 4+2+2} gives each rack's size.
+ * servers in 3 racks of consecutive IDs, and {@code 4+2+2} gives each rack's size. {@code
+ * DECOMMISSIONED} in place of a symptom holds for the whole run.
  */
 final class HealthPolicyTest {
   private static final CoordinatorConfig CONFIG =
@@ -103,6 +104,12 @@ final class HealthPolicyTest {
           third rack is already evicted   | 4+2+2 | 5 DEAD 6-7, 20 BLOCKED 0-3, 21 NONE 0-3 | 5.0 CRASH 6 7, 20.0 UNUSABLE_RACK 4 5
           restart with a late rack        | 12/3 | 5 DEAD 0-11, 30 NONE 0-7, 39 NONE 8-11 | none
           new term with a late rack       | 12/3 | 0 DEAD 0-11, 1 NONE 0-7, 9 NONE 8-11 | none
+          crash with decommissioned ones  |  9 | 0 DECOMMISSIONED 5-8, 5 DEAD 4-8  | 5.0 CRASH 4 5 6 7 8
+          pause after decommissioned ones |  9 | 0 DECOMMISSIONED 5-8, 5 DEAD 5-8, 6 PAUSED 0 | 5.0 CRASH 5 6 7 8, 6.6 SILENCE 0
+          stall with decommissioned ones  |  9 | 0 DECOMMISSIONED 5-8, 5 STALLED 4-8 | 6.5 LOG_STALL 4
+          most are decommissioned         |  9 | 0 DECOMMISSIONED 0-4, 5 DEAD 0-5  | 5.0 CRASH 0 1 2 3 4 5
+          outage beside decommissioned ones | 12 | 0 DECOMMISSIONED 6-11, 5 DEAD 0-2 | 15.0 CRASH 0 1 2
+          rack and a decommissioned rack  | 16/4 | 0 DECOMMISSIONED 0-3, 5 DEAD 0-7 | 5.0 CRASH 0 1 2 3 4 5 6 7
           """)
   void policyTakesExactlyTheExpectedActions(
       String name, String size, String events, String expectedActions) {
@@ -178,6 +185,7 @@ final class HealthPolicyTest {
     private int rangeCount = 20;
     private int rangeLimit = rangeCount;
     private boolean evicted;
+    private boolean decommissioned;
 
     ScriptedServer(int id, String rack, String events) {
       this.id = id;
@@ -186,8 +194,13 @@ final class HealthPolicyTest {
         List<String> words = Splitter.onPattern("[ -]").splitToList(event);
         if (id >= Integer.parseInt(words.get(2))
             && id <= Integer.parseInt(words.get(words.size() - 1))) {
-          symptomsByMillis.put(
-              (int) (1000 * Double.parseDouble(words.get(0))), Symptom.valueOf(words.get(1)));
+          if (words.get(1).equals("DECOMMISSIONED")) {
+            decommissioned = true;
+            rangeCount = 0;
+          } else {
+            symptomsByMillis.put(
+                (int) (1000 * Double.parseDouble(words.get(0))), Symptom.valueOf(words.get(1)));
+          }
         }
       }
     }
@@ -224,7 +237,8 @@ final class HealthPolicyTest {
           latencyMillis,
           symptom == Symptom.BUSY ? 50_000 : 1000,
           rangeCount,
-          /* leaving= */ false,
+          /* leaving= */ decommissioned,
+          decommissioned,
           /* failedOpen= */ false,
           /* unconfirmedNanos= */ 0);
     }
