@@ -164,7 +164,7 @@ public final class ReplicaCommands {
           describeLoss(report)
               + pendingNote
               + "\nolder values and deleted rows may reappear there, and counters may disagree with their idempotency keys:"
-              + " a replay of the input does not repair them (see 'Repair after a loss' in the deployment manual)");
+              + " a replay of the input does not repair them (see 'Repair after a loss' in docs/failures.md)");
       checkArgument(
           isConfirmed,
           "the loss becomes permanent, even if a disk returns later; confirm with --yes");
