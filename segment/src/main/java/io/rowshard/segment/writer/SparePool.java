@@ -227,6 +227,10 @@ final class SparePool {
         || (!recentTakeNanos.isEmpty() && recentTakeNanos.firstLong() < cutoffNanos)) {
       recentTakeNanos.dequeueLong();
     }
+    // A full cluster admits no write, so its log takes spares only to replace those that fail.
+    if (placement.isClusterFull()) {
+      return 0;
+    }
     // A single take, such as the log's first, is no sign of demand.
     return Math.max(0, recentTakeNanos.size() - 1);
   }

@@ -83,9 +83,13 @@ public final class HeartbeatSender {
             .toList();
   }
 
-  /** Starts the heartbeats of a log whose server is still joining, and has no status yet. */
-  public void start(int logId) {
-    HeartbeatRequest joining = HeartbeatRequest.newBuilder().setLogId(logId).build();
+  /**
+   * Starts the heartbeats of a log whose server is still joining, and has no status yet. The
+   * coordinator publishes {@code isDiskFull} from every heartbeat.
+   */
+  public void start(int logId, boolean isDiskFull) {
+    HeartbeatRequest joining =
+        HeartbeatRequest.newBuilder().setLogId(logId).setDiskFull(isDiskFull).build();
     loop.execute(() -> replaceStatus(joining, MAX_STATUS_DELAY_NANOS));
   }
 

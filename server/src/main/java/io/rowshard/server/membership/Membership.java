@@ -114,6 +114,7 @@ public final class Membership {
                     .setRack(config.rack())
                     .setRangeMemoryBytes(config.rangeMemoryBytes())
                     .setBorrowableMemoryBytes(config.getBorrowableMemoryBytes())
+                    .setDiskFull(context.segments().getDiskStatus().full())
                     .setIncarnation(incarnation))
             .setToken(context.loop().getRandom().nextLong());
     context
@@ -162,7 +163,7 @@ public final class Membership {
     }
 
     void start() {
-      heartbeats.start(logId);
+      heartbeats.start(logId, context.segments().getDiskStatus().full());
       watchCoordinator();
     }
 

@@ -92,7 +92,7 @@ final class HeartbeatSenderTest {
 
   @Test
   void joiningServerReportsNoStall() {
-    sender.start(STATUS.getLogId());
+    sender.start(STATUS.getLogId(), /* isDiskFull= */ false);
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(first.heartbeats).hasSize(18).containsOnly(STATUS);
