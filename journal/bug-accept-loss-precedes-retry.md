@@ -13,5 +13,8 @@ with a lost replica and no verified one. A report with ranges does not wait, bec
 If the recovery fails later, `status` asks for another acceptance.
 
 **Cost.** If those ranges cannot open for another reason, such as a full cluster, the command times out and names the log.
+A model-run test of this fix met that timeout with two replacement servers, and its message omitted the cause. The wait stays, because the recovery may still fail,
+but the message now asks for servers. A last attempt at a dead server also replaced the message with "Connection refused", so the client now keeps the earlier reply.
 
-**Test.** `ReplicaEvidenceScenarioTest.reportImmediatelyAfterTheDeclarationIncludesItsLog`, `reportIncludesALogWhoseRecoveryHasNotFailedYet` and `reportIncludesALogWhoseFenceIsRunning`.
+**Test.** `ReplicaEvidenceScenarioTest.reportImmediatelyAfterTheDeclarationIncludesItsLog`, `reportIncludesALogWhoseRecoveryHasNotFailedYet`, `reportIncludesALogWhoseFenceIsRunning`
+and `reportThatAwaitsARecoveryNamesTheMissingMachines`.

@@ -33,6 +33,9 @@ public final class Operation<T> {
 
   private @Nullable String lastFailure;
 
+  /** The last {@code UNAVAILABLE} reply, which a later attempt at a dead server must not hide. */
+  private @Nullable String lastUnavailableReason;
+
   /** The range of the current attempt, if it is addressed to one. */
   private @Nullable Long rangeId;
 
@@ -161,6 +164,9 @@ public final class Operation<T> {
       return;
     }
     Code code = RpcException.getCode(failure);
+    if (code == Code.UNAVAILABLE && rangeId == null) {
+      lastUnavailableReason = lastFailure;
+    }
     scheduleAttempt(retries.recordFailure(failure, startNanos));
     if (rangeId != null && (code == Code.TIMEOUT || retries.isOwnerSuspect())) {
       locator.watchEviction(startNanos);
@@ -191,6 +197,9 @@ public final class Operation<T> {
     String cause = lastFailure == null ? waitReason.get() : lastFailure;
     if (lastFailure != null && attemptEndListener != null) {
       cause += "; then " + waitReason.get();
+    }
+    if (lastUnavailableReason != null && !cause.contains(lastUnavailableReason)) {
+      cause += "; earlier: " + lastUnavailableReason;
     }
     fail(
         ErrorCode.TIMEOUT,

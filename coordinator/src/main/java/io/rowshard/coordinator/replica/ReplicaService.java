@@ -7,6 +7,7 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.LogChain;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.cluster.Topology;
@@ -24,6 +25,7 @@ import io.rowshard.protocol.proto.ReplicaCounts;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.ReplicaReport;
 import io.rowshard.protocol.proto.ReplicaStatus;
+import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerStatus;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TimeWindow;
@@ -345,11 +347,27 @@ public final class ReplicaService {
           && log.dependentRangeCount > 0
           && !blockedLogIds.contains(log.id)
           && FileReferences.listFiles(log.record.getManifest()).stream().anyMatch(isAtRisk)) {
-        return "log %d of server %s has lost replicas, and the recovery of its %d ranges has neither failed nor finished; see 'rowshard status'"
-            .formatted(log.id, log.server, log.dependentRangeCount);
+        String remedy =
+            hasEnoughResponsiveMachines()
+                ? "see 'rowshard status'"
+                : "fewer than "
+                    + Limits.REPLICA_COUNT
+                    + " machines are available, so add servers first";
+        return "log %d of server %s has lost replicas, and the recovery of its %d ranges has neither failed nor finished; %s"
+            .formatted(log.id, log.server, log.dependentRangeCount, remedy);
       }
     }
     return null;
+  }
+
+  /** The map still lists a dead server as live if its eviction would leave too few machines. */
+  private boolean hasEnoughResponsiveMachines() {
+    List<ServerInfo> responsiveServers =
+        metadata.getServers().stream()
+            .filter(Server::isResponsive)
+            .map(server -> server.info)
+            .toList();
+    return new Topology(responsiveServers).hasEnoughMachines();
   }
 
   /** Returns the segments that a report covers. A recovery skips the groups of no other. */

@@ -125,6 +125,11 @@ public final class Topology {
     return rackIdsByServerId.get(serverId);
   }
 
+  /** Returns whether a machine is available for each replica of a new file. */
+  public boolean hasEnoughMachines() {
+    return hasEnoughMachines;
+  }
+
   public boolean hasDiskSpaceForRun() {
     return hasDiskSpaceForRun;
   }

@@ -205,4 +205,49 @@ final class ClockStepScenarioTest {
     assertThat(scenario.readRow().getTimestamp("value"))
         .isLessThan(scenario.observerProcess.getWallClockMillis() + 2_500);
   }
+
+  @Test
+  void purgeWaitsOnlyForTheDeliveryTimeoutAfterACorrection() {
+    assertPurgeFinishesAfterCorrection(Duration.ofHours(1), /* restartsNodes= */ false);
+  }
+
+  @Test
+  void nextOwnerPurgesAfterALargeCorrection() {
+    assertPurgeFinishesAfterCorrection(STEP, /* restartsNodes= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The next owner cannot distinguish the stored deadline from that of a long timeout",
+      withExceptions = AssertionError.class)
+  void nextOwnerPurgesAfterASmallCorrection() {
+    assertPurgeFinishesAfterCorrection(Duration.ofHours(1), /* restartsNodes= */ true);
+  }
+
+  /** Leaves an unacknowledged outcome whose deadline is ahead by {@code clockError}. */
+  private void assertPurgeFinishesAfterCorrection(Duration clockError, boolean restartsNodes) {
+    nodes.forEach(Node::kill);
+    stepClocks(nodes, clockError);
+    nodes.forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(15));
+    scenario.save(createPut("updates the client's estimate of the time"));
+    List<byte[]> requests = scenario.interceptRequests();
+    CompletableFuture<WriteResult> increment = scenario.client.write(createIncrement(1));
+    simulation.runUntil(() -> !requests.isEmpty());
+    simulation.await(scenario.deliverRequest(requests.get(0)));
+    simulation.runUntil(increment::isDone);
+    List<Node> restartedNodes = restartsNodes ? nodes : List.of();
+    restartedNodes.forEach(Node::kill);
+    stepClocks(nodes, clockError.negated());
+    restartedNodes.forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    simulation.await(scenario.getAdmin().startPurge(TABLE));
+    CompletableFuture<?> purge = scenario.getAdmin().finishPurge(TABLE, progress -> {});
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(purge).isCompleted();
+    simulation.await(scenario.deliverRequest(requests.get(0)));
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(8);
+  }
 }

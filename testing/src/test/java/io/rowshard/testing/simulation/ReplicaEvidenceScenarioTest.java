@@ -208,6 +208,24 @@ class ReplicaEvidenceScenarioTest {
     scenario.save(Scenario.createPut("later"));
   }
 
+  @Test
+  void reportThatAwaitsARecoveryNamesTheMissingMachines() {
+    servers.forEach(Node::kill);
+    List.of("", "").forEach(scenario.cluster::addServer);
+    simulation.runFor(Duration.ofSeconds(30));
+    AsyncAdmin operator = scenario.addClient("operator", Duration.ofSeconds(40)).getAdmin();
+    simulation.await(
+        operator.declareReplicasLost(
+            servers.stream().map(ReplicaEvidenceScenarioTest::getAddress).toArray(String[]::new)));
+
+    assertThatThrownBy(() -> simulation.await(operator.findDataLoss(), TIMEOUT))
+        .hasMessageContaining("fewer than 3 machines are available");
+
+    Node added = scenario.cluster.addServer("");
+    simulation.runUntil(() -> scenario.cluster.isReady(added));
+    simulation.await(operator.findDataLoss(), TIMEOUT);
+  }
+
   /** The fence waits for its timeout, because a holder does not respond. */
   @Test
   void reportIncludesALogWhoseFenceIsRunning() {
