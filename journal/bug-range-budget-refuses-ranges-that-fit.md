@@ -12,6 +12,6 @@ sum of all limits is unchanged. New snapshots may not borrow. Servers and coordi
 
 **Cost.** The stored field `ServerInfo.borrowable_memory_bytes`. While ranges borrow, marks spill and outcomes are evicted earlier.
 
-**Remaining risk.** Writes still stop when ranges would take half of a heap. Four default servers with 200,000 ranges reach that once two thirds of them have a run.
+**Regressions.** [Admitted ranges stopped all writes](bug-admitted-ranges-stop-all-writes.md), so 200,000 ranges on four default servers are refused again. [Runs shrank the session pool](bug-runs-shrink-session-pool.md).
 
 **Tests.** `ServerRangeBudgetTest` and `SnapshotMemoryScenarioTest`.

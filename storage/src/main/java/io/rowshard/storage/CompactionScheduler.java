@@ -4,12 +4,16 @@ import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultimap;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +37,28 @@ final class CompactionScheduler {
     RECLAMATION
   }
 
+  /** A job that was due when its range last called {@link #setActive}. */
+  private record DueJob(CompactionJobSource range, Queue queue, int priority, long sequence) {}
+
+  /** Among jobs of equal priority, that of the range with the lowest {@code sequence} starts. */
+  private record ActiveRange(long sequence, List<DueJob> dueJobs) {}
+
+  private static final Comparator<DueJob> START_ORDER =
+      comparingInt(DueJob::priority).reversed().thenComparingLong(DueJob::sequence);
+
   private final StorageConfig config;
   private final EventLoop loop;
   private final SlicedExecutor maintenance;
   private final List<CompactionJobSource> ranges = new ArrayList<>();
 
   /** The ranges with a job due or running. Usually there is none. */
-  private final Set<CompactionJobSource> activeRanges = new LinkedHashSet<>();
+  private final Map<CompactionJobSource, ActiveRange> activeRanges = new LinkedHashMap<>();
+
+  /** Sorted, because all ranges may have a merge due at once. */
+  private final TreeMultimap<Queue, DueJob> dueJobs =
+      TreeMultimap.create(Comparator.naturalOrder(), START_ORDER);
+
+  private long nextSequence;
 
   private final Multiset<Queue> runningJobs = EnumMultiset.create(Queue.class);
   private EventLoop.@Nullable Timer timer;
@@ -58,14 +77,27 @@ final class CompactionScheduler {
 
   void remove(CompactionJobSource range) {
     ranges.remove(range);
-    activeRanges.remove(range);
+    setActive(range, false);
   }
 
+  /**
+   * Records the due jobs of {@code range}. It calls this after each change of its runs or jobs, and
+   * in each maintenance while it is active.
+   */
   void setActive(CompactionJobSource range, boolean isActive) {
+    ActiveRange previous = activeRanges.remove(range);
+    if (previous != null) {
+      previous.dueJobs.forEach(job -> dueJobs.remove(job.queue, job));
+    }
     if (isActive) {
-      activeRanges.add(range);
-    } else {
-      activeRanges.remove(range);
+      long sequence = previous != null ? previous.sequence : nextSequence++;
+      List<DueJob> jobs =
+          Arrays.stream(Queue.values())
+              .filter(range::hasDueJob)
+              .map(queue -> new DueJob(range, queue, range.getJobPriority(queue), sequence))
+              .toList();
+      jobs.forEach(job -> dueJobs.put(job.queue, job));
+      activeRanges.put(range, new ActiveRange(sequence, jobs));
     }
   }
 
@@ -106,14 +138,14 @@ final class CompactionScheduler {
   }
 
   private boolean startJob(Queue queue) {
-    CompactionJobSource chosen =
-        activeRanges.stream()
-            .filter(range -> range.hasDueJob(queue))
-            .max(comparingInt(range -> range.getJobPriority(queue)))
-            .orElse(null);
-    if (chosen == null) {
+    NavigableSet<DueJob> jobs = dueJobs.get(queue);
+    while (!jobs.isEmpty() && !jobs.first().range.hasDueJob(queue)) {
+      jobs.pollFirst();
+    }
+    if (jobs.isEmpty()) {
       return false;
     }
+    CompactionJobSource chosen = jobs.first().range;
     runningJobs.add(queue);
     chosen.startJob(
         queue,
@@ -125,10 +157,12 @@ final class CompactionScheduler {
   }
 
   long getBacklogBytes() {
-    return activeRanges.stream().mapToLong(CompactionJobSource::getBacklogBytes).sum();
+    return activeRanges.keySet().stream().mapToLong(CompactionJobSource::getBacklogBytes).sum();
   }
 
   int getRepairBacklogRunCount() {
-    return activeRanges.stream().mapToInt(CompactionJobSource::getRepairBacklogRunCount).sum();
+    return activeRanges.keySet().stream()
+        .mapToInt(CompactionJobSource::getRepairBacklogRunCount)
+        .sum();
   }
 }

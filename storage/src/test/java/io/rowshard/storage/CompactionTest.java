@@ -82,6 +82,23 @@ class CompactionTest {
   }
 
   @Test
+  void runBudgetOfZeroMergesAllRunsButLargeOnes() {
+    fixture = new StoreFixture(1, createConfig().maxFileBytes(800_000).build());
+    flushRows(0, 1_000, this::putRow);
+    RunInfo largeRun = fixture.store.getRuns().get(0);
+    fixture.engine.setRunBudget(1);
+    flushRows(1_000, 1_100, this::putRow);
+    flushRows(1_100, 1_101, this::putRow);
+    assertThat(fixture.store.getRuns()).hasSize(3);
+
+    fixture.engine.setRunBudget(0);
+    fixture.compact();
+
+    assertThat(fixture.store.getRuns()).hasSize(2).startsWith(largeRun);
+    assertThat(fixture.scanAll()).hasSize(1_101);
+  }
+
+  @Test
   void mergesEachTimeWindowOnceAndDropsItWhole() {
     fixture.setExpiry(Duration.ofMinutes(200), ONE_DAY);
     for (int flushIndex = 0; flushIndex < 500; flushIndex++) {

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows that are stored as fragments and read in pages, at production sizes. */
 class LargeRowTest {
@@ -252,6 +253,25 @@ class LargeRowTest {
     }
 
     assertThat(readPage(CALLER, ROW, readId, 1).index()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A read keeps its memory for as long as its page is being sent",
+      withExceptions = AssertionError.class)
+  void fastClientReadsWithinItsTimeoutWhileASlowOneReceivesAPage() {
+    writeInterleavedRuns(1);
+    long slowReadId = readFirstPage().readId();
+    boolean hasRead = false;
+
+    for (int second = 0; second < 30 && !hasRead; second++) {
+      CompletableFuture<?> attempt = fixture.getAsync(ROW);
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+      hasRead = attempt.isDone() && !attempt.isCompletedExceptionally();
+      fixture.store.renewRead(slowReadId);
+    }
+
+    assertThat(hasRead).isTrue();
   }
 
   @Test

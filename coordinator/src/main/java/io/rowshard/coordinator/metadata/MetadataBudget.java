@@ -27,7 +27,7 @@ public final class MetadataBudget {
 
   static final int MANIFEST_BYTES_PER_RUN = 25;
 
-  /** At the lowest run budget, compaction keeps fewer than 15 runs per range. */
+  /** At a run budget of 1, compaction keeps fewer than 15 runs per range. */
   private static final int RESERVED_MANIFEST_BYTES_PER_RANGE = 20 * MANIFEST_BYTES_PER_RUN;
 
   /** Compaction aims below the share at which splits stop. */
@@ -89,6 +89,9 @@ public final class MetadataBudget {
    * current manifests unless they are too large, so that merges do not make it oscillate.
    */
   public int getRunBudget() {
+    if (serverBudget.isOvercommitted()) {
+      return 0;
+    }
     if (getPressure() != MetadataPressure.NO_PRESSURE) {
       return 1;
     }

@@ -22,7 +22,8 @@ import java.util.function.Function;
  * <p>As in {@link MetadataBudget}, a range grows after its admission. Compaction then fits its runs
  * into the remaining memory, and servers refuse writes if that fails.
  *
- * <p>Tables may also borrow most of the servers' session memory. Compaction aims to return it.
+ * <p>Tables may also borrow most of the servers' session memory. Compaction aims to return it. It
+ * cannot remove a range's last run, so that run is reserved below the limit at which writes stop.
  */
 public final class ServerRangeBudget {
   /** Compaction aims below the share at which ranges borrow memory. */
@@ -30,6 +31,9 @@ public final class ServerRangeBudget {
 
   /** At this multiple of their memory, the ranges would take half of a heap after a failover. */
   private static final int MAX_OVERCOMMIT_FACTOR = 4;
+
+  /** The same for ranges with one run each. The rest is for flushes that await their merge. */
+  private static final double MAX_COMPACTED_FACTOR = 3.65;
 
   /** Unlimited while no server reports its memory. */
   private double capacityBytes = Double.POSITIVE_INFINITY;
@@ -131,8 +135,21 @@ public final class ServerRangeBudget {
       return MetadataPressure.NO_WRITES;
     }
     return usedBytes + RangeHeap.BYTES_PER_TABLE_RANGE > capacityBytes + borrowableBytes
+            || computeCompactedBytes(1, RangeHeap.BYTES_PER_TABLE_RANGE)
+                > MAX_COMPACTED_FACTOR * capacityBytes
         ? MetadataPressure.NO_SPLITS
         : MetadataPressure.NO_PRESSURE;
+  }
+
+  /** Returns the heap of the ranges and of the added ones, once each of a table has one run. */
+  private long computeCompactedBytes(int addedRangeCount, long addedBytes) {
+    long runBytes = (tableRangeCount + addedRangeCount) * RangeHeap.BYTES_PER_RUN;
+    return usedBytes - openRunBytes + addedBytes + runBytes;
+  }
+
+  /** Returns whether the ranges take more than their own and all borrowable memory. */
+  boolean isOvercommitted() {
+    return usedBytes > capacityBytes + borrowableBytes;
   }
 
   /** Returns the mean number of runs per range of a table for which the servers have memory. */
@@ -141,24 +158,27 @@ public final class ServerRangeBudget {
     return (int) (freeBytes / Math.max(1, tableRangeCount) / RangeHeap.BYTES_PER_RUN);
   }
 
-  /** Fails unless ranges with an estimate of {@code addedBytes} fit. */
-  public void checkCapacity(long addedBytes) throws RpcException {
-    checkLimit(addedBytes, admittedBytes);
+  /** Fails unless {@code addedRangeCount} ranges with an estimate of {@code addedBytes} fit. */
+  public void checkCapacity(int addedRangeCount, long addedBytes) throws RpcException {
+    checkLimit(usedBytes + addedBytes, admittedBytes);
+    checkLimit(
+        computeCompactedBytes(addedRangeCount, addedBytes),
+        (long) (MAX_COMPACTED_FACTOR * admittedSnapshotBytes));
   }
 
   /** Snapshots borrow no memory, because retained ones would keep it and leave tables none. */
   public void checkSnapshotCapacity(long addedBytes) throws RpcException {
-    checkLimit(addedBytes, admittedSnapshotBytes);
+    checkLimit(usedBytes + addedBytes, admittedSnapshotBytes);
   }
 
-  private void checkLimit(long addedBytes, long limitBytes) throws RpcException {
-    if (usedBytes + addedBytes > limitBytes) {
+  private static void checkLimit(long requiredBytes, long limitBytes) throws RpcException {
+    if (requiredBytes > limitBytes) {
       throw new RpcException(
           Code.RESOURCE_EXHAUSTED,
           ("the ranges of all tables and snapshots would need %d bytes of server memory, but %d"
                   + " are available after a failover; delete a snapshot or table, add servers,"
                   + " or raise the setting 'memory' on all servers")
-              .formatted(usedBytes + addedBytes, limitBytes));
+              .formatted(requiredBytes, limitBytes));
     }
   }
 }

@@ -380,7 +380,7 @@ public final class AdminService {
     metadata
         .getBudget()
         .getServerBudget()
-        .checkCapacity(RangeHeap.estimateTableRangeBytes(range.decodeRecord()));
+        .checkCapacity(1, RangeHeap.estimateTableRangeBytes(range.decodeRecord()));
     Range.Split split = new Range.Split(command.getSplitKey());
     if (!split.key().isEmpty() && !Range.isStrictlyInside(range.decodeRecord(), split.key())) {
       throw new RpcException(

@@ -333,7 +333,9 @@ public final class SnapshotService {
     metadata
         .getBudget()
         .getServerBudget()
-        .checkCapacity(sumEstimates(sources, RangeHeap::estimateTableRangeBytes));
+        .checkCapacity(
+            sources.stream().mapToInt(table -> table.ranges.size()).sum(),
+            sumEstimates(sources, RangeHeap::estimateTableRangeBytes));
     tables.checkCanAddTables(baseVersion);
   }
 

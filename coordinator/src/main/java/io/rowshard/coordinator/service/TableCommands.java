@@ -61,7 +61,9 @@ final class TableCommands {
     metadata
         .getBudget()
         .getServerBudget()
-        .checkCapacity(ServerRangeBudget.estimateEmptyRangeBytes(splitKeys.size() + 1, keyBytes));
+        .checkCapacity(
+            splitKeys.size() + 1,
+            ServerRangeBudget.estimateEmptyRangeBytes(splitKeys.size() + 1, keyBytes));
     checkCanAddTables(baseVersion);
     Table table = addTable(info, command.getToken());
     assigner.createRanges(table, splitKeys);

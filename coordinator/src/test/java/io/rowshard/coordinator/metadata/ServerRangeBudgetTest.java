@@ -125,6 +125,29 @@ final class ServerRangeBudgetTest {
   }
 
   @Test
+  void tablesAndSplitsStopBeforeOneRunPerRangeWouldStopWrites() {
+    budget.setServers(
+        createServers(3, 3, 1).stream()
+            .map(server -> server.toBuilder().setBorrowableMemoryBytes(2 * SERVER_BYTES).build())
+            .toList());
+    int rangeCount = 0;
+    for (; budget.getPressure() == MetadataPressure.NO_PRESSURE; rangeCount++) {
+      budget.countRange(createRange(0), /* isInSnapshot= */ false, 1);
+    }
+    assertThatThrownBy(() -> budget.checkCapacity(1, RangeHeap.BYTES_PER_TABLE_RANGE))
+        .hasMessageContaining("'memory' on all servers");
+    assertThat(budget.isOvercommitted()).isFalse();
+
+    for (int index = 0; index < rangeCount; index++) {
+      budget.countRange(createRange(0), /* isInSnapshot= */ false, -1);
+      budget.countRange(createRange(1), /* isInSnapshot= */ false, 1);
+    }
+
+    assertThat(budget.getPressure()).isEqualTo(MetadataPressure.NO_SPLITS);
+    assertThat(budget.isOvercommitted()).isTrue();
+  }
+
+  @Test
   void runsAreCountedWhateverTheSizeOfTheirManifest() {
     budget.setServers(createServers(3, 3, 1));
     RangeRecord.Builder range = createRange(1).toBuilder();
@@ -141,8 +164,8 @@ final class ServerRangeBudgetTest {
   }
 
   private void assertFreeBytes(long expectedBytes) {
-    assertThatCode(() -> budget.checkCapacity(expectedBytes)).doesNotThrowAnyException();
-    assertThatThrownBy(() -> budget.checkCapacity(expectedBytes + 1))
+    assertThatCode(() -> budget.checkCapacity(0, expectedBytes)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> budget.checkCapacity(0, expectedBytes + 1))
         .hasMessageContaining("'memory' on all servers");
   }
 

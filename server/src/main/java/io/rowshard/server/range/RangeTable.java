@@ -1,5 +1,6 @@
 package io.rowshard.server.range;
 
+import io.rowshard.protocol.cluster.RangeHeap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
@@ -27,8 +28,18 @@ public final class RangeTable {
     return ranges.size();
   }
 
-  public long estimateHeapBytes() {
-    return ranges.values().stream().mapToLong(Range::estimateHeapBytes).sum();
+  /**
+   * Returns the heap of the ranges that exceed {@code limitBytes} even if all are empty, including
+   * their share of the runs.
+   */
+  public long estimateExcessHeapBytes(long limitBytes) {
+    long emptyBytes = ranges.values().stream().mapToLong(Range::estimateHeapBytes).sum();
+    if (emptyBytes <= limitBytes) {
+      return 0;
+    }
+    long runCount = ranges.values().stream().mapToLong(Range::getOpenRunCount).sum();
+    double excessShare = 1 - (double) limitBytes / emptyBytes;
+    return (long) (excessShare * (emptyBytes + runCount * RangeHeap.BYTES_PER_RUN));
   }
 
   public void add(Range range) {

@@ -88,7 +88,8 @@ public final class CompactionPolicy {
     }
     action = action != null ? action : policy.findClosedWindow(0);
     action = action != null ? action : policy.findGarbageMerge();
-    return action != null ? action : policy.findPartlyExpiredRun(unused -> true);
+    action = action != null ? action : policy.findPartlyExpiredRun(unused -> true);
+    return action != null || range.runBudget() > 0 ? action : policy.findSmallRunsMerge();
   }
 
   /** Returns the action that frees space in a full cluster with the least output, or null. */
@@ -251,6 +252,18 @@ public final class CompactionPolicy {
       }
     }
     return best;
+  }
+
+  /** Finds as many of the newest runs as one small merge can replace, whatever their levels. */
+  private @Nullable Action findSmallRunsMerge() {
+    int start = runs.size();
+    for (long totalBytes = 0; start > 0 && !runs.get(start - 1).isBusy(); start--) {
+      totalBytes += runs.get(start - 1).fileBytes();
+      if (totalBytes > config.getLargeMergeBytes()) {
+        break;
+      }
+    }
+    return runs.size() - start > 1 ? new Action(Kind.LEVEL, start, runs.size()) : null;
   }
 
   /** Returns the number of runs of which a read visits about as many as of unordered ones. */

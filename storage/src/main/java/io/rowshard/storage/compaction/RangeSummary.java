@@ -9,7 +9,8 @@ import java.util.List;
  * @param rowCutoffMillis older rows are expired
  * @param keyCutoffMillis older idempotency keys are expired
  * @param timeToLiveMillis 0 for none
- * @param runBudget the mean number of runs per range for which the coordinators have memory
+ * @param runBudget the mean number of runs per range for which the nodes have memory. At 0, all
+ *     small runs are merged.
  */
 public record RangeSummary(
     long rangeId,

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.Put;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,11 +15,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RangeMemoryScenarioTest {
   /**
    * After the failover, a server's ranges take 200 KiB, and their marks 56 KiB of its session pool
-   * of 102 KiB.
+   * of 102 KiB. Two runs each add 150 KiB, which must not shrink the pool if the ranges fit.
    */
   @ParameterizedTest
-  @CsvSource({"512, false", "136, true"})
-  void rangesBeyondTheirMemoryShrinkTheSessionPool(long rangeKibibytes, boolean expectsSpills) {
+  @CsvSource({"512, 0, false", "136, 0, true", "256, 2, false"})
+  void rangesBeyondTheirMemoryShrinkTheSessionPool(
+      long rangeKibibytes, int runCount, boolean expectsSpills) {
     Scenario scenario =
         new Scenario(
             1,
@@ -26,6 +29,10 @@ final class RangeMemoryScenarioTest {
     OpenBugSteps steps = new OpenBugSteps(scenario);
     List<byte[]> keys = OpenBugSteps.createKeys(56, 1000);
     steps.createTable("source", keys);
+    for (int index = 0; index < runCount; index++) {
+      steps.saveRandomRows("source", keys, 1);
+      scenario.simulation.await(scenario.getAdmin().flushTable("source"));
+    }
     scenario.cluster.getServers().get(0).kill();
     scenario.simulation.runFor(Duration.ofSeconds(10));
 
@@ -38,5 +45,37 @@ final class RangeMemoryScenarioTest {
     }
 
     assertThat(scenario.getCount("server.session.spills") > 0).isEqualTo(expectsSpills);
+  }
+
+  @Test
+  void admittedRangesStayWritableWhenEachIsFlushedRepeatedly() {
+    // As by default, ranges may borrow 1.8 times their own memory.
+    Scenario scenario =
+        new Scenario(
+            1,
+            Collections.nCopies(3, ""),
+            server -> server.memoryBytes(1200 << 10).rangeMemoryBytes(100 << 10));
+    OpenBugSteps steps = new OpenBugSteps(scenario);
+    List<byte[]> keys = OpenBugSteps.createKeys(10);
+    List<String> tables = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      String table = "table-" + index;
+      steps
+          .awaitError(scenario.getAdmin().createTable(table, keys.subList(1, keys.size())))
+          .ifPresentOrElse(
+              error -> assertThat(error).contains("server memory"), () -> tables.add(table));
+    }
+    assertThat(tables).hasSizeBetween(7, 11);
+
+    for (int round = 0; round < 5; round++) {
+      String column = "column-" + round;
+      for (String table : tables) {
+        steps.assertAllSucceed(
+            OpenBugSteps.startWrites(
+                scenario.client, keys, key -> new Put(table, key).add(column, key)));
+        scenario.simulation.await(scenario.getAdmin().flushTable(table));
+        scenario.simulation.runFor(Duration.ofSeconds(1));
+      }
+    }
   }
 }
