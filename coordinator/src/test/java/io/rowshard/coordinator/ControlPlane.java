@@ -1,5 +1,6 @@
 package io.rowshard.coordinator;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.Parser;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -31,13 +32,13 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Simulated coordinators and {@link ModelServer}s, with queries of the committed metadata. */
-final class ControlPlane {
+public final class ControlPlane {
   static final int PORT = 7000;
   private static final int COORDINATOR_COUNT = 3;
 
   final Simulation simulation = new Simulation(1);
   final InMemoryMetadata store = new InMemoryMetadata();
-  final List<ModelServer> servers = new ArrayList<>();
+  public final List<ModelServer> servers = new ArrayList<>();
   final List<SimulatedMachine> serverMachines = new ArrayList<>();
   final List<SimulatedMachine> coordinatorMachines = new ArrayList<>();
 
@@ -47,7 +48,7 @@ final class ControlPlane {
   private final List<Address> addresses;
   private final CoordinatorCaller caller;
 
-  ControlPlane(int serverCount, int rangeCount) {
+  public ControlPlane(int serverCount, int rangeCount) {
     this(serverCount, rangeCount, UnaryOperator.identity());
   }
 
@@ -82,7 +83,12 @@ final class ControlPlane {
     }
   }
 
-  SimulatedProcess getActiveCoordinator() {
+  public Coordinator getCoordinator(SimulatedProcess process) {
+    return coordinators[
+        Iterables.indexOf(coordinatorMachines, machine -> process.equals(machine.findProcess()))];
+  }
+
+  public SimulatedProcess getActiveCoordinator() {
     return IntStream.range(0, COORDINATOR_COUNT)
         .filter(index -> coordinators[index].isActive())
         .mapToObj(index -> coordinatorMachines.get(index).findProcess())
@@ -134,7 +140,7 @@ final class ControlPlane {
     return callAndWait(Methods.FIND_GARBAGE, request).getFileIdsList();
   }
 
-  void runForSeconds(double seconds) {
+  public void runForSeconds(double seconds) {
     simulation.runFor(Duration.ofNanos((long) (seconds * 1e9)));
   }
 

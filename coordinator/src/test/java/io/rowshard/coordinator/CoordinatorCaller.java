@@ -64,6 +64,15 @@ public final class CoordinatorCaller {
         });
   }
 
+  /** Calls each other coordinator once, and ignores the outcomes. */
+  <Q> void callStandbys(Method<Q, ?> method, Q request, Duration timeout) {
+    for (int index = 0; index < channels.size(); index++) {
+      if (index != activeIndex) {
+        var unused = channels.get(index).call(method, request, timeout.toNanos());
+      }
+    }
+  }
+
   /** Redirects calls to the coordinator that {@code other} has found, and repeats pending ones. */
   void followCaller(CoordinatorCaller other) {
     if (activeIndex != other.activeIndex) {

@@ -74,6 +74,7 @@ public final class ModelServer {
   public boolean releasesRanges = true;
   public BooleanSupplier answersClockReads = () -> true;
   public boolean opensRanges = true;
+  public boolean callsStandbys;
   public long highestVersion;
 
   private final EventLoop loop;
@@ -394,6 +395,9 @@ public final class ModelServer {
           .forEach(
               record ->
                   request.addRangeLoads(loadModel.apply(record).setRangeId(record.getRangeId())));
+    }
+    if (callsStandbys && !closed) {
+      heartbeatCaller.callStandbys(Methods.HEARTBEAT, request.build(), HEARTBEAT_TIMEOUT);
     }
     callForLog(
         Methods.HEARTBEAT,

@@ -94,7 +94,19 @@ final class IsolationMonitor {
             finishPoll(reason);
           }
         },
-        failure -> finishPoll(null));
+        failure -> finishPoll(findOutboundFailure()));
+  }
+
+  /** Standbys follow this coordinator and servers call it, so its own calls are what fails. */
+  private @Nullable String findOutboundFailure() {
+    OutboundReachability outbound = coordinator.describeOutboundReachability();
+    int unreachableCount = outbound.unreachableAddresses().size();
+    return outbound.isMajority(unreachableCount)
+            && reports.listReachableVoters().isEmpty()
+            && !coordinator.describeReachability().getCertificateExpired()
+        ? "the standbys and %d of %d servers do not answer this coordinator's calls"
+            .formatted(unreachableCount, outbound.serverCount())
+        : null;
   }
 
   /** A standby that fewer servers call would resign in its turn. */

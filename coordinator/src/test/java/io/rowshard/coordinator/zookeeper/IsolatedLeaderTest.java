@@ -82,7 +82,10 @@ class IsolatedLeaderTest {
         coordinators.stream().filter(CoordinatorProcess::isActive).findAny().orElseThrow();
     startServer(
         ensemble.listMemberAddresses(),
-        server -> server.answersClockReads = () -> !leader.isActive());
+        server -> {
+          server.callsStandbys = true; // As a real server does.
+          server.answersClockReads = () -> !leader.isActive();
+        });
 
     Ensemble.waitUntil(
         () -> coordinators.stream().anyMatch(other -> other != leader && other.isActive()));

@@ -2,13 +2,49 @@ package io.rowshard.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.coordinator.ControlPlane;
 import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.protocol.proto.Reachability;
+import io.rowshard.runtime.Address;
+import io.rowshard.simulator.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class IsolationMonitorTest {
+  @ParameterizedTest
+  @CsvSource({"2, false, true", "1, false, false", "2, true, false"})
+  void resignsIfNoStandbyAndFewServersAnswer(
+      int silentServerCount, boolean otherStandbyAnswers, boolean expectsResignation) {
+    ControlPlane plane = new ControlPlane(3, 0);
+    SimulatedProcess process = plane.getActiveCoordinator();
+    CoordinatorReports reports = new CoordinatorReports(3, () -> 0);
+    if (otherStandbyAnswers) {
+      reports.addReport(new Address("other", 1), ElectionStatus.getDefaultInstance());
+    }
+    plane
+        .servers
+        .subList(0, silentServerCount)
+        .forEach(server -> server.answersClockReads = () -> false);
+    List<String> reasons = new ArrayList<>();
+    Address closedPort = new Address("operator", 1);
+    IsolationMonitor monitor =
+        new IsolationMonitor(
+            process,
+            plane.getCoordinator(process),
+            process.getNetwork(),
+            closedPort,
+            reports,
+            reasons::add);
+
+    process.execute(monitor::pollStandby);
+    plane.runForSeconds(90);
+
+    assertThat(!reasons.isEmpty()).isEqualTo(expectsResignation);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "0, false, 0, false, false",
