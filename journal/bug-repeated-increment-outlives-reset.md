@@ -2,7 +2,9 @@
 
 - **Found by** a model-run test of clients and connectors.
 - **Symptom:** two flushes listed an increment and the `RowMutations` that reset it for the next billing period. Both repeated them, and the new period started at 500 instead of 0.
-- **Cause:** any put or delete of its columns made the copy [count again](bug-joined-repetition-reorders-writes.md), also one that the application had issued after the increment.
-- **Fix:** a failure's copy keeps the position of its first call. Only the copy of an earlier call cancels the deduplication.
-- **Cost:** 8 bytes per pending write. A program that rebuilds a failed reset, but writes the increment's copy, gets `isDuplicate()` the second time.
-- **Test:** `RepeatedFailureTest.incrementStaysADuplicateAfterALaterReset`, `resetThatFailsAgainStillPrecedesTheIncrement`. The older tests of resets now repeat the reset's copy; a new reset is a later one.
+- **Cause:** the reset made the increment's copy [count again](bug-joined-repetition-reorders-writes.md), but was itself a duplicate, because it also increments.
+- **Fix:** a failure's copy keeps the position of its first call. It stays a duplicate once later calls that are themselves deduplicated have overwritten all its columns.
+- **Rejected:** letting only the copies of earlier calls cancel the deduplication. A model-run attempt to break it lost an increment by repeating the reset with its original object.
+- **Open:** a new reset between two repetitions makes the increment count again. A repeated put is sent each time, so it can replace a later step of a duplicate.
+- **Cost:** 8 bytes per pending write.
+- **Test:** `RepeatedResetScenarioTest`, with two expected failures.

@@ -48,8 +48,8 @@ public final class WriteException extends RowshardException {
    *
    * <p>To repeat the write, pass this copy to {@code write}. One client saves the unchanged copy of
    * an increment or append once. A further write of it reports {@link WriteResult#isDuplicate},
-   * unless copies of earlier failed writes have since put or deleted all its columns, without a
-   * condition or timestamp.
+   * unless this client has since put or deleted all its columns without a condition or timestamp.
+   * Steps of a later failed {@link RowMutations} that is itself saved once do not count.
    */
   public Mutation getMutation() {
     return mutation;

@@ -168,8 +168,11 @@ final class RepeatedFailureTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repeatedResetAndIncrementLeaveOne(boolean isRowDelete) {
-    Mutation reset = listFailureTwice(isRowDelete ? new Delete("t", encode("a")) : createReset());
     Mutation copy = listFailureTwice();
+    Mutation reset =
+        isRowDelete
+            ? new Delete("t", encode("a"))
+            : new Put("t", encode("a")).add("n", new byte[Long.BYTES]);
 
     for (int i = 0; i < 2; i++) {
       var unusedReset = client.write(reset);
@@ -178,34 +181,6 @@ final class RepeatedFailureTest {
 
     test.await(client.flush());
     assertThat(test.getCounter("a")).isOne();
-  }
-
-  @Test
-  void resetThatFailsAgainStillPrecedesTheIncrement() {
-    Mutation reset = listFailureTwice(createReset());
-    Mutation copy = listFailureTwice();
-    Mutation secondReset = listFailureTwice(reset);
-    test.await(client.write(copy));
-
-    test.await(client.write(secondReset));
-
-    assertThat(writeAndGetCount(copy)).isOne();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void incrementStaysADuplicateAfterALaterReset(boolean hasResetFailed) {
-    Mutation copy = listFailureTwice();
-    Mutation reset = hasResetFailed ? listFailureTwice(createReset()) : createReset();
-    test.await(client.write(copy));
-    test.await(client.write(reset));
-
-    assertThat(test.await(client.write(copy)).isDuplicate()).isTrue();
-    assertThat(test.getCounter("a")).isZero();
-  }
-
-  private static Put createReset() {
-    return new Put("t", encode("a")).add("n", new byte[Long.BYTES]);
   }
 
   @Test
@@ -223,8 +198,7 @@ final class RepeatedFailureTest {
 
   @ParameterizedTest
   @MethodSource("listWritesThatKeepTheCounter")
-  void duplicateFollowsAWriteThatKeepsTheCounter(Mutation failedWrite) {
-    Mutation write = listFailureTwice(failedWrite);
+  void duplicateFollowsAWriteThatKeepsTheCounter(Mutation write) {
     Mutation copy = listFailureTwice(createIncrement("a").add("today", 1));
     test.await(client.write(copy));
 
@@ -251,11 +225,10 @@ final class RepeatedFailureTest {
       value = "a mutation is sent or suppressed as a whole",
       withExceptions = AssertionError.class)
   void incrementAfterAResetOfOneOfItsColumnsAppliesToThatColumn() {
-    Mutation reset = listFailureTwice(createReset());
     Mutation copy = listFailureTwice(createIncrement("a").add("total", 1));
     test.await(client.write(copy));
 
-    test.await(client.write(reset));
+    test.await(client.write(new Put("t", encode("a")).add("n", new byte[Long.BYTES])));
     test.await(client.write(copy));
 
     assertThat(test.getCounter("a")).isOne();

@@ -72,7 +72,7 @@ final class CsvRecordReader implements RecordReader {
     RecordReader.skipByteOrderMark(source);
     CSVFormat baseFormat =
         CSVFormat.RFC4180.builder().setIgnoreSurroundingSpaces(!options.isRaw).get();
-    String prefix = readPrefix(source);
+    String prefix = readPrefix(source, options.getDelimiters());
     CsvHeader found = CsvHeader.find(prefix, baseFormat, options, readOptions);
     PushbackReader wholeSource = new PushbackReader(source, prefix.length());
     wholeSource.unread(prefix.toCharArray());
@@ -164,13 +164,17 @@ final class CsvRecordReader implements RecordReader {
   }
 
   /** Reads the text in which to search the header. It includes the whole header of an export. */
-  private static String readPrefix(BufferedReader source) throws IOException {
+  private static String readPrefix(BufferedReader source, List<Character> delimiters)
+      throws IOException {
     StringBuilder prefix = new StringBuilder();
     int maxLength = MAX_EXPORT_HEADER_CHARS;
     boolean isQuoted = false;
+    boolean mayOpenQuote = true;
     for (int next; prefix.length() < maxLength && (next = source.read()) >= 0; ) {
       prefix.append((char) next);
-      isQuoted ^= next == '"';
+      boolean togglesQuoting = next == '"' && (isQuoted || mayOpenQuote);
+      isQuoted ^= togglesQuoting;
+      mayOpenQuote = togglesQuoting || delimiters.contains((char) next);
       if (!isQuoted && (next == '\n' || next == '\r')) {
         maxLength = Math.min(maxLength, Math.max(HEADER_SEARCH_CHARS, prefix.length() + 1));
       }
@@ -278,9 +282,13 @@ final class CsvRecordReader implements RecordReader {
     @Override
     public FileRecord parseFields() {
       boolean hasMetadata = metadataIndex >= 0 && metadataIndex < fields.size();
+      // Export writes the timestamp after all properties that affect values.
       checkArgument(
-          hasMetadata || metadataIndex < 0 || !isUnterminated,
-          "the file ends before this record's field %s, so it may be truncated; if the record is complete, end it with a line break",
+          !isUnterminated
+              || metadataIndex != header.fields().size() - 1
+              || (hasMetadata
+                  && RecordMetadata.hasProperty(fields.get(metadataIndex), "timestamp")),
+          "the file ends before the timestamp in this record's field %s, so it may be truncated; if the record is complete, end it with a line break",
           RecordMetadata.FIELD);
       RecordMetadata metadata = RecordMetadata.parse(hasMetadata ? fields.get(metadataIndex) : "");
       if (checksLineBreaks) {

@@ -178,7 +178,22 @@ final class FileRoundTripTest {
         .isThrownBy(reader.readRecord()::parseFields)
         .withMessageContaining("may be truncated");
     assertThat(readRows(openCsv(csv + "\n"))).hasSize(2);
-    assertThat(readRows(openCsv(csv + ","))).hasSize(2);
+    assertThat(readRows(openCsv(csv + ",timestamp=5"))).hasSize(2);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> readRows(openCsv(csv + ",")))
+        .withMessageContaining("may be truncated");
+  }
+
+  @Test
+  void quoteInsideAHeadersNameDoesNotBufferTheFile() throws IOException {
+    BufferedReader source = openText("key,5\" wheels\n" + "a,1\n".repeat(100_000));
+
+    RecordReader reader =
+        new CsvRecordReader(
+            source, new FileOptions(), new CsvReadOptions(), new PrintWriter(new StringWriter()));
+
+    assertThat(reader.allowsField("5\" wheels")).isTrue();
+    assertThat(source.lines().count()).isGreaterThan(50_000);
   }
 
   @ParameterizedTest

@@ -16,23 +16,19 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The repeated puts and deletes of those columns of a row that repetitions accumulate in. */
+/** When a client last put or deleted the columns of a row that its repetitions accumulate in. */
 final class RowHistory {
-  /** The latest repetition of one put or delete of a column. */
+  /** The latest put or delete of a column. */
   static final class Overwrite {
     private long sequence;
+
+    /**
+     * The last call that overwrote the column and is not sent again, because it also accumulates.
+     */
+    private long deduplicatedCallIndex = -1;
   }
 
-  private static final class ColumnOverwrites {
-    final NavigableMap<Long, Overwrite> byCallIndex = new TreeMap<>();
-
-    boolean erases(PendingWrite write) {
-      return byCallIndex.headMap(write.callIndex, false).descendingMap().values().stream()
-          .anyMatch(overwrite -> overwrite.sequence > write.getSequence());
-    }
-  }
-
-  private final NavigableMap<byte[], ColumnOverwrites> overwritesByColumn =
+  private final NavigableMap<byte[], Overwrite> overwritesByColumn =
       new TreeMap<>(Arrays::compareUnsigned);
 
   /** Returns whether {@code mutation} increments or appends. */
@@ -45,20 +41,19 @@ final class RowHistory {
     streamSteps(accumulation)
         .filter(RowHistory::isAccumulation)
         .flatMap(RowHistory::streamColumns)
-        .forEach(column -> overwritesByColumn.putIfAbsent(column.clone(), new ColumnOverwrites()));
+        .forEach(column -> overwritesByColumn.putIfAbsent(column.clone(), new Overwrite()));
   }
 
   /** Returns the argument of {@link #recordWrite} for {@code mutation}. */
-  List<Overwrite> findOverwrites(Mutation mutation, long callIndex) {
+  List<Overwrite> findOverwrites(Mutation mutation) {
     return streamSteps(mutation)
         .filter(step -> mutation.getCondition() == null)
         .flatMap(this::streamOverwrites)
-        .map(column -> column.byCallIndex.computeIfAbsent(callIndex, unused -> new Overwrite()))
         .toList();
   }
 
   /** Omits steps with timestamps, which may have no effect. */
-  private Stream<ColumnOverwrites> streamOverwrites(Mutation step) {
+  private Stream<Overwrite> streamOverwrites(Mutation step) {
     if (step instanceof Delete delete && delete.getTimestamp() == Mutation.NO_TIMESTAMP) {
       return delete.getColumnCount() == 0 && delete.getRanges().isEmpty()
           ? overwritesByColumn.values().stream()
@@ -70,7 +65,7 @@ final class RowHistory {
         : Stream.empty();
   }
 
-  private Stream<ColumnOverwrites> streamRange(Delete.ColumnRange range) {
+  private Stream<Overwrite> streamRange(Delete.ColumnRange range) {
     return overwritesByColumn.tailMap(range.start(), true).entrySet().stream()
         .takeWhile(
             entry ->
@@ -79,24 +74,33 @@ final class RowHistory {
   }
 
   /** Allocates nothing, because the write is already buffered. */
-  void recordWrite(List<Overwrite> overwrites, long sequence) {
+  void recordWrite(List<Overwrite> overwrites, PendingWrite write, boolean isDeduplicated) {
     for (int index = 0; index < overwrites.size(); index++) {
-      overwrites.get(index).sequence = sequence;
+      Overwrite overwrite = overwrites.get(index);
+      overwrite.sequence = write.getSequence();
+      if (isDeduplicated) {
+        overwrite.deduplicatedCallIndex =
+            Math.max(overwrite.deduplicatedCallIndex, write.callIndex);
+      }
     }
   }
 
   /**
-   * Returns whether writes that were first called before {@code write} have been repeated after it,
-   * and replace all its columns. A later reset is meant to remove its effect.
+   * Returns whether all columns of {@code write} were overwritten, unless later calls did so that
+   * would not be sent again after it.
    */
   boolean isOverwrittenAfter(PendingWrite write, Mutation accumulation) {
-    return streamSteps(accumulation)
-        .filter(RowHistory::isAccumulation)
-        .flatMap(this::streamTrackedColumns)
-        .allMatch(column -> column.erases(write));
+    List<Overwrite> overwrites =
+        streamSteps(accumulation)
+            .filter(RowHistory::isAccumulation)
+            .flatMap(this::streamTrackedColumns)
+            .toList();
+    return overwrites.stream().allMatch(overwrite -> overwrite.sequence > write.getSequence())
+        && overwrites.stream()
+            .anyMatch(overwrite -> overwrite.deduplicatedCallIndex <= write.callIndex);
   }
 
-  private Stream<ColumnOverwrites> streamTrackedColumns(Mutation step) {
+  private Stream<Overwrite> streamTrackedColumns(Mutation step) {
     return streamColumns(step).map(overwritesByColumn::get).filter(Objects::nonNull);
   }
 

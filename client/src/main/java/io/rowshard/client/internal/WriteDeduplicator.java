@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * several flushes, and each recipient may repeat it.
  *
  * <p>The first write of that mutation is its {@link Repetition}. Until that fails without effect or
- * is overwritten by the repetition of an earlier write, each further write is a {@link Duplicate},
- * which is not sent. Thread-safe. No user code runs under the lock.
+ * is overwritten, each further write is a {@link Duplicate}, which is not sent. Thread-safe. No
+ * user code runs under the lock.
  */
 public final class WriteDeduplicator {
   /** Separates the writes of a mutation on another client, or after a modification. */
@@ -187,9 +187,8 @@ public final class WriteDeduplicator {
   /** Adds {@code write} to the buffer and returns null, or returns its refusal. */
   private @Nullable WriteException bufferWrite(
       PendingWrite write, Mutation mutation, boolean mayExceedCapacity) {
-    RowHistory row = mutation.getRepetitions() == null ? null : rows.get(createRowId(mutation));
-    List<RowHistory.Overwrite> overwrites =
-        row == null ? List.of() : row.findOverwrites(mutation, write.callIndex);
+    RowHistory row = rows.isEmpty() ? null : rows.get(createRowId(mutation));
+    List<RowHistory.Overwrite> overwrites = row == null ? List.of() : row.findOverwrites(mutation);
     Repetition repetition = write.repetition;
     WriteBuffer.Admission admission = buffer.add(write, mayExceedCapacity);
     if (admission == WriteBuffer.Admission.FULL) {
@@ -204,7 +203,7 @@ public final class WriteDeduplicator {
       repetition.isBuffered = true;
     }
     if (row != null) {
-      row.recordWrite(overwrites, write.getSequence());
+      row.recordWrite(overwrites, write, /* isDeduplicated= */ repetition != null);
     }
     return null;
   }
