@@ -10,7 +10,7 @@
 
 **Second bug.** In a model-run attempt to break this, eight slow readers held the response memory, and a fast client's gets of 10 MB timed out.
 `ClientAccount` now measures how much each connection reads in a second. The unread responses of slow ones count only against slow ones, up to the size of the pool.
-Disconnecting them for a waiting client would have let them displace each other again.
+Disconnecting them for a waiting client would have let them displace each other again. A connection that reads nothing gets no such exemption.
 
 **Cost.** Slow readers can hold a further 1/16 of `memory`, off the heap.
 

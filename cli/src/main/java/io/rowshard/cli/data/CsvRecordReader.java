@@ -282,14 +282,6 @@ final class CsvRecordReader implements RecordReader {
     @Override
     public FileRecord parseFields() {
       boolean hasMetadata = metadataIndex >= 0 && metadataIndex < fields.size();
-      // Export writes the timestamp after all properties that affect values.
-      checkArgument(
-          !isUnterminated
-              || metadataIndex != header.fields().size() - 1
-              || (hasMetadata
-                  && RecordMetadata.hasProperty(fields.get(metadataIndex), "timestamp")),
-          "the file ends before the timestamp in this record's field %s, so it may be truncated; if the record is complete, end it with a line break",
-          RecordMetadata.FIELD);
       RecordMetadata metadata = RecordMetadata.parse(hasMetadata ? fields.get(metadataIndex) : "");
       if (checksLineBreaks) {
         checkLineBreaks();
@@ -316,6 +308,12 @@ final class CsvRecordReader implements RecordReader {
       checkArgument(
           metadata.escaping != null || !CsvHeader.isRepeatedBy(values),
           "the line repeats the header");
+      checkArgument(
+          !isUnterminated
+              || metadataIndex != header.fields().size() - 1
+              || (hasMetadata && !fields.get(metadataIndex).isEmpty()),
+          "the file ends before this record's field %s, so it may be truncated; if the record is complete, end it with a line break",
+          RecordMetadata.FIELD);
       return new FileRecord(values, metadata);
     }
 

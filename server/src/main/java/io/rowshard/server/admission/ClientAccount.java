@@ -135,8 +135,9 @@ public final class ClientAccount {
     return byteCount > readBytesPerWindow;
   }
 
+  /** Omits a client that reads nothing, because the read timeout frees its responses. */
   long getSlowResponseBytes() {
-    return isSlowToRead(unreadBytes) ? unreadBytes : 0;
+    return readBytesPerWindow > 0 && isSlowToRead(unreadBytes) ? unreadBytes : 0;
   }
 
   /** Closes the connection if memory is scarce and the client has stopped reading. */

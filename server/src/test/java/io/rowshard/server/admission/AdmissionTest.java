@@ -125,8 +125,13 @@ final class AdmissionTest {
     int responseBytes = 10 * LARGE_BYTES;
     FakePeer first = new FakePeer();
     FakePeer second = new FakePeer();
-    assertThat(trySendResponse(first, responseBytes)).isTrue();
-    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(trySendResponse(first, responseBytes + 2 * ClientAccount.MIN_TRACKED_BYTES))
+        .isTrue();
+    for (int index = 0; index < 2; index++) {
+      simulation.runFor(Duration.ofMillis(500));
+      first.readResponse(ClientAccount.MIN_TRACKED_BYTES);
+      simulation.runFor(Duration.ofMillis(500));
+    }
     assertThat(trySendResponse(second, responseBytes)).isTrue();
     for (int readBytes = 0; readBytes < responseBytes; readBytes += LARGE_BYTES) {
       first.readResponse(LARGE_BYTES);

@@ -3,6 +3,7 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Row;
