@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
+import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowMutations;
 import java.util.List;
