@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -137,8 +138,13 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
         && record.get(keyIndex).equals(fields.get(keyIndex))
         && !fields.get(keyIndex).isEmpty()
         && !hasMetadata(fields)
-        && !record.equals(fields)
+        && IntStream.range(0, record.size()).anyMatch(i -> isNewName(record.get(i), i))
         && !containsNumber(record);
+  }
+
+  private boolean isNewName(String value, int index) {
+    return !value.isEmpty()
+        && (index >= fields.size() || !value.equalsIgnoreCase(fields.get(index)));
   }
 
   private static boolean containsNumber(List<String> record) {

@@ -149,6 +149,17 @@ final class FileRoundTripTest {
         .withMessageContaining("line 3 may be a header with different columns");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"key,N", "key", "key,"})
+  void partlyRepeatedHeaderDoesNotStopTheImport(String line) throws IOException {
+    RecordReader reader = openCsv("key,n\na,1\n" + line + "\nb,2");
+    reader.readRecord();
+    InputRecord repeatedHeader = reader.readRecord();
+
+    assertThat(readRows(reader)).extracting(Row::getKey).containsExactly("b".getBytes(UTF_8));
+    assertThat(repeatedHeader).isNotNull();
+  }
+
   @Test
   void recordsMayContainNamesOfTheHeader() throws IOException {
     assertThat(readRows(openCsv("key,name,type\nkey,a,b\nid,key,text"))).hasSize(2);

@@ -22,6 +22,7 @@ final class ClusterSimulationTest {
   /** At least a twentieth of all seeds reach each. A rarer path needs a directed scenario. */
   private static final List<String> RECOVERY_PATHS =
       List.of(
+          "check.isolation.fault_count_2",
           "history.purges.verified",
           "history.writes.not_applied",
           "history.writes.overflowed",
