@@ -12,9 +12,12 @@ A later model-run test of the same area saw the message again: a recovery that h
 with a lost replica and no verified one. A report with ranges does not wait, because the undecided log's ranges may be unable to open until that loss is accepted.
 If the recovery fails later, `status` asks for another acceptance.
 
+A report of a lost run thus looked complete although it omitted a lost log, as a model-run test found by reading and the simulator reproduced. It now counts such logs in the new stored field
+`LossReport.undecided_log_count`, and the command says that more may be lost. An empty report also names the undetected loss of `declare-lost`, which a tester had missed after declaring all holders lost.
+
 **Cost.** If those ranges cannot open for another reason, such as a full cluster, the command times out and names the log.
 A model-run test of this fix met that timeout with two replacement servers, and its message omitted the cause. The wait stays, because the recovery may still fail,
 but the message now asks for servers. A last attempt at a dead server also replaced the message with "Connection refused", so the client now keeps the earlier reply.
 
-**Test.** `ReplicaEvidenceScenarioTest.reportImmediatelyAfterTheDeclarationIncludesItsLog`, `reportIncludesALogWhoseRecoveryHasNotFailedYet`, `reportIncludesALogWhoseFenceIsRunning`
-and `reportThatAwaitsARecoveryNamesTheMissingMachines`.
+**Test.** `ReplicaEvidenceScenarioTest.reportImmediatelyAfterTheDeclarationIncludesItsLog`, `reportIncludesALogWhoseRecoveryHasNotFailedYet`, `reportIncludesALogWhoseFenceIsRunning`,
+`reportThatAwaitsARecoveryNamesTheMissingMachines` and `reportOfALostRunCountsTheLogWhoseRecoveryIsUndecided`.

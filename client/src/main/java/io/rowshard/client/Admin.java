@@ -157,7 +157,11 @@ public interface Admin {
    */
   void declareReplicasLost(String... serverAddresses);
 
-  /** Returns the ranges that have saved writes of which no replica is left, and their times. */
+  /**
+   * Returns the ranges that have saved writes of which no replica is left, and their times. It
+   * omits logs whose recovery waits for replicas, and those that {@code getUndecidedLogCount()}
+   * counts.
+   */
   LossReport findDataLoss();
 
   /**

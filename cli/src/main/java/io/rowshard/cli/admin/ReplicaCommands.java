@@ -155,7 +155,11 @@ public final class ReplicaCommands {
       String pendingNote = describePendingRecoveries();
       if (report.getRangeCount() == 0) {
         LossReports.printReport(
-            options.output, report, "no data is known to be lost" + pendingNote);
+            options.output,
+            report,
+            "no data is known to be lost"
+                + pendingNote
+                + "\nthis omits writes that an earlier 'declare-lost' showed as possibly lost undetected");
         return;
       }
       LossReports.printReport(
@@ -163,6 +167,7 @@ public final class ReplicaCommands {
           report,
           describeLoss(report)
               + pendingNote
+              + describeUndecidedLogs(report)
               + "\nolder values and deleted rows may reappear there, and counters may disagree with their idempotency keys:"
               + " a replay of the input does not repair them (see 'Repair after a loss' in docs/failures.md)");
       checkArgument(
@@ -171,6 +176,13 @@ public final class ReplicaCommands {
       options.apply(
           admin -> admin.acceptDataLoss(report),
           "accepted the loss; 'rowshard list-losses' shows this report again");
+    }
+
+    private static String describeUndecidedLogs(LossReport report) {
+      return report.getUndecidedLogCount() == 0
+          ? ""
+          : "\nthis omits %d logs whose recovery is undecided, so more may be lost; repeat this command until it reports no loss"
+              .formatted(report.getUndecidedLogCount());
     }
 
     /** The report omits a log until each replica that it waits for is declared lost. */

@@ -311,12 +311,20 @@ public final class ReplicaService {
             logs,
             auditor::isLost,
             (range, affectedLogs) -> findLostWindows(range, affectedLogs, segmentIds));
+    List<Log> undecidedLogs = listUndecidedLogs();
+    // Only an empty report waits for such a log, because its ranges may be unable to open until
+    // another loss is accepted.
     return new LossOperation.Plan(
         survey,
-        command.hasFingerprint() ? null : describeUndecidedRecovery(),
+        command.hasFingerprint() || undecidedLogs.isEmpty()
+            ? null
+            : describeUndecidedRecovery(undecidedLogs.get(0)),
         () -> {
           LossReport report =
-              survey.buildReport(clusterTime.get().getLatestMillis(), segmentIds).build();
+              survey
+                  .buildReport(clusterTime.get().getLatestMillis(), segmentIds)
+                  .setUndecidedLogCount(undecidedLogs.size())
+                  .build();
           // After a change of coordinator, a retry may find that nothing is left to accept.
           if (command.hasFingerprint() && report.getRangeCount() > 0) {
             if (command.getFingerprint() != report.getFingerprint()) {
@@ -331,33 +339,35 @@ public final class ReplicaService {
   }
 
   /**
-   * Describes a log that has lost replicas, but whose recovery has neither failed nor finished, or
-   * returns null. Only an empty report waits for it, because its ranges may be unable to open until
-   * another loss is accepted.
+   * Returns the logs that have lost replicas, but whose recovery has neither failed nor finished.
    */
-  private @Nullable String describeUndecidedRecovery() {
+  private List<Log> listUndecidedLogs() {
     List<Integer> blockedLogIds =
         blockedRecoveries.listRecoveries().stream().map(BlockedRecovery::getLogId).toList();
     Predicate<FileInfo> isAtRisk =
         segment ->
             Replicas.listReplicas(segment).stream().anyMatch(auditor::isGone)
                 && !auditor.isVerifiedReadable(segment);
-    for (Log log : metadata.getLogs()) {
-      if ((log.isClosed() || log.server.info.getDeclaredLost())
-          && log.dependentRangeCount > 0
-          && !blockedLogIds.contains(log.id)
-          && FileReferences.listFiles(log.record.getManifest()).stream().anyMatch(isAtRisk)) {
-        String remedy =
-            hasEnoughResponsiveMachines()
-                ? "see 'rowshard status'"
-                : "fewer than "
-                    + Limits.REPLICA_COUNT
-                    + " machines are available, so add servers first";
-        return "log %d of server %s has lost replicas, and the recovery of its %d ranges has neither failed nor finished; %s"
-            .formatted(log.id, log.server, log.dependentRangeCount, remedy);
-      }
-    }
-    return null;
+    return metadata.getLogs().stream()
+        .filter(
+            log ->
+                (log.isClosed() || log.server.info.getDeclaredLost())
+                    && log.dependentRangeCount > 0
+                    && !blockedLogIds.contains(log.id)
+                    && FileReferences.listFiles(log.record.getManifest()).stream()
+                        .anyMatch(isAtRisk))
+        .toList();
+  }
+
+  private String describeUndecidedRecovery(Log log) {
+    String remedy =
+        hasEnoughResponsiveMachines()
+            ? "see 'rowshard status'"
+            : "fewer than "
+                + Limits.REPLICA_COUNT
+                + " machines are available, so add servers first";
+    return "log %d of server %s has lost replicas, and the recovery of its %d ranges has neither failed nor finished; %s"
+        .formatted(log.id, log.server, log.dependentRangeCount, remedy);
   }
 
   /** The map still lists a dead server as live if its eviction would leave too few machines. */

@@ -246,6 +246,32 @@ class ReplicaEvidenceScenarioTest {
     assertThat(simulation.await(scenario.observer.get(Scenario.TABLE, Scenario.KEY))).isEmpty();
   }
 
+  @Test
+  void reportOfALostRunCountsTheLogWhoseRecoveryIsUndecided() {
+    scenario.flushTable();
+    scenario.save(Scenario.createAppend("c"));
+    simulation.runFor(Duration.ofSeconds(2));
+    servers.forEach(Node::kill);
+    List.of("", "").forEach(scenario.cluster::addServer);
+    simulation.runFor(Duration.ofSeconds(30));
+    AsyncAdmin operator = scenario.addClient("operator", TIMEOUT).getAdmin();
+    simulation.await(
+        operator.declareReplicasLost(
+            servers.stream().map(ReplicaEvidenceScenarioTest::getAddress).toArray(String[]::new)));
+
+    LossReport report = simulation.await(operator.findDataLoss());
+
+    assertThat(report.getRanges(0).getRunCount()).isOne();
+    assertThat(report.getRanges(0).getLogAffected()).isFalse();
+    assertThat(report.getUndecidedLogCount()).isOne();
+
+    scenario.cluster.addServer("");
+    simulation.runFor(Duration.ofSeconds(30));
+    LossReport laterReport = simulation.await(operator.findDataLoss());
+    assertThat(laterReport.getRanges(0).getLogAffected()).isTrue();
+    assertThat(laterReport.getUndecidedLogCount()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void statusNamesTheAcceptanceOnlyAfterTheDeclarations(boolean hasLostRun) {
