@@ -8,7 +8,11 @@
 
 **Fix.** Every change of a time to live or key retention waits for the term's first vote, as purges and snapshots do. That vote advances the expiry time first.
 
-**Cost.** Such a change needs a majority of the servers' clocks, or a server that has the time. It does not wait for [late expiry](bug-outage-returns-expired-cells.md),
+After a rejected clock step, only a precise vote does, as a later model-run test found by reading. In the simulator, a new term that could read one clock revived a cell by a longer time to live,
+and by a snapshot's restore. Such a change, and a snapshot of a table with a time to live, now wait until a vote of the term may advance expiry.
+
+**Cost.** Such a change needs a majority of the servers' clocks, or a server that has the time. After a rejected step and a change of coordinator, it and those snapshots need a quorum of clocks.
+It does not wait for [late expiry](bug-outage-returns-expired-cells.md),
 where a longer time to live is how an operator protects cells from wrong clocks.
 
-**Test.** `LateExpiryScenarioTest.longerLifetimesBeforeTheFirstVoteReviveNothing`.
+**Test.** `LateExpiryScenarioTest.longerLifetimesBeforeTheFirstVoteReviveNothing`, `longerTimeToLiveAfterARejectedStepRevivesNothing` and `restoreOfASnapshotAfterARejectedStepRevivesNothing`.

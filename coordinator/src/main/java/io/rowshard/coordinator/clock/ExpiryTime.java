@@ -16,6 +16,7 @@ import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.runtime.EventLoop;
 import java.util.Queue;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the time by which cells and idempotency keys expire.
@@ -58,6 +59,9 @@ public final class ExpiryTime {
   private final long termStartMillis;
   private final Queue<Step> committedSteps = EvictingQueue.create(MAX_RECENT_STEP_COUNT);
   private long votedMillis;
+
+  /** Whether a vote of this term had a time to which expiry was allowed to advance. */
+  private boolean hasAdvancedToVote;
 
   /** Whether this term has committed what passed while no coordinator was active. */
   private boolean hasCaughtUp;
@@ -112,6 +116,7 @@ public final class ExpiryTime {
     commitStep(target.getMillis());
     if (target.isSet()) {
       votedMillis = isPrecise(time) ? time.getEarliestMillis() : time.getInitialMillis();
+      hasAdvancedToVote |= mayAdvance && votedMillis != 0;
     }
     if (!hasCaughtUp && time.getInitialMillis() != 0) {
       committer.runAfterCommit(() -> hasCaughtUp = true);
@@ -138,6 +143,19 @@ public final class ExpiryTime {
    */
   public long getVotedMillis() {
     return votedMillis;
+  }
+
+  /**
+   * Returns why the expiry time may still omit the period without a coordinator, or null. A command
+   * that stores or pauses a cutoff must wait, or it revives the cells that expired in that period.
+   */
+  public @Nullable String findCutoffWaitReason() {
+    if (votedMillis == 0) {
+      return "the cluster time is not known yet";
+    }
+    return hasAdvancedToVote
+        ? null
+        : "after a rejected clock step, expiry waits for a majority of the clocks; see 'rowshard status'";
   }
 
   private void commitStep(long targetMillis) {

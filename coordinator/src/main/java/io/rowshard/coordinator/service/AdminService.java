@@ -213,7 +213,10 @@ public final class AdminService {
       case CREATE_SNAPSHOT -> {
         snapshots.validateCreation(request.getCreateSnapshot(), baseVersion);
         return () ->
-            snapshots.advanceCreation(request.getCreateSnapshot(), expiryTime.getVotedMillis());
+            snapshots.advanceCreation(
+                request.getCreateSnapshot(),
+                expiryTime.getVotedMillis(),
+                expiryTime.findCutoffWaitReason());
       }
       case RESTORE_SNAPSHOT -> {
         long timeMillis = clocks.findPreciseLatestMillis();
@@ -255,7 +258,7 @@ public final class AdminService {
       }
       case CHANGE_TABLE -> {
         if (request.getChangeTable().getReplaceSchema().hasTimeToLiveMillis()) {
-          TableCommands.requireClusterTime(expiryTime.getVotedMillis());
+          requireCurrentCutoffs();
         }
         conditionalChanges.applyChange(request.getChangeTable());
         Table table = metadata.getTable(request.getChangeTable().getName());
@@ -264,7 +267,7 @@ public final class AdminService {
         }
       }
       case ALTER_TABLE -> {
-        TableCommands.requireClusterTime(expiryTime.getVotedMillis());
+        requireCurrentCutoffs();
         metadata.applyOnce(id, () -> tables.alterTable(request.getAlterTable(), baseVersion));
       }
       case SET_GRANT ->
@@ -275,6 +278,13 @@ public final class AdminService {
     // A repeated command changes nothing, but must wait for its first attempt like that one did.
     long changeVersion = metadata.getTableChangeVersion();
     return () -> TableChangeEnforcer.findWaitReason(metadata, changeVersion);
+  }
+
+  private void requireCurrentCutoffs() throws RpcException {
+    String waitReason = expiryTime.findCutoffWaitReason();
+    if (waitReason != null) {
+      throw new RpcException(Code.UNAVAILABLE, waitReason);
+    }
   }
 
   private Operation awaitPublication(Table table) {

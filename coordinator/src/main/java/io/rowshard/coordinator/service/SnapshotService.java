@@ -92,8 +92,13 @@ public final class SnapshotService {
     }
   }
 
-  /** Returns what the creation waits for, or null if the snapshot is complete. */
-  @Nullable String advanceCreation(AdminRequest.CreateSnapshot command, long timeMillis)
+  /**
+   * Returns what the creation waits for, or null if the snapshot is complete.
+   *
+   * @param cutoffWaitReason if not null, why tables with a time to live must wait
+   */
+  @Nullable String advanceCreation(
+      AdminRequest.CreateSnapshot command, long timeMillis, @Nullable String cutoffWaitReason)
       throws RpcException {
     Snapshot existing = metadata.getSnapshot(command.getName());
     if (existing != null && (existing.isComplete() || existing.isImported())) {
@@ -123,6 +128,11 @@ public final class SnapshotService {
     }
     if (timeMillis == 0) {
       return "the cluster time is not known yet";
+    }
+    if (cutoffWaitReason != null
+        && sources.stream()
+            .anyMatch(source -> source.getInfo().getOptions().getTimeToLiveMillis() > 0)) {
+      return cutoffWaitReason;
     }
     checkCoordinatorCapacity(sources);
     metadata

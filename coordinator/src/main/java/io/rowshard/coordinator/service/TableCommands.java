@@ -228,7 +228,7 @@ final class TableCommands {
   }
 
   /** Before a term's first vote, the expiry time omits the period without a coordinator. */
-  static void requireClusterTime(long timeMillis) throws RpcException {
+  private static void requireClusterTime(long timeMillis) throws RpcException {
     if (timeMillis == 0) {
       throw new RpcException(Code.UNAVAILABLE, "the cluster time is not known yet");
     }

@@ -20,6 +20,7 @@ import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.Methods;
+import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
@@ -288,6 +289,74 @@ final class LateExpiryScenarioTest {
     assertThat(scenario.simulation.await(scenario.observer.get(TABLE, KEY))).isEmpty();
     assertThat(scenario.awaitFailure(scenario.observer.write(event)).getCode())
         .isEqualTo(ErrorCode.KEY_EXPIRED);
+  }
+
+  @Test
+  void restoreOfASnapshotBeforeTheFirstVoteRevivesNothing() {
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    scenario.simulation.runFor(Duration.ofSeconds(70));
+    holdClockReadings();
+
+    assertRestoreRevivesNothing();
+  }
+
+  @Test
+  void restoreOfASnapshotAfterARejectedStepRevivesNothing() {
+    stopCoordinatorsAfterRejectedStep();
+
+    assertRestoreRevivesNothing();
+  }
+
+  @Test
+  void snapshotWithoutATimeToLiveAfterARejectedStepNeedsNoMajority() {
+    scenario.simulation.await(scenario.getAdmin().createTable("plain", List.of()));
+    stopCoordinatorsAfterRejectedStep();
+    scenario.cluster.getCoordinators().forEach(Node::start);
+
+    scenario.simulation.await(scenario.getAdmin().createSnapshot("snapshot", List.of("plain")));
+
+    assertThat(scenario.simulation.await(scenario.getAdmin().listSnapshots())).hasSize(1);
+  }
+
+  private void assertRestoreRevivesNothing() {
+    runCommandAtCoordinatorStart(scenario.getAdmin().createSnapshot("snapshot", List.of(TABLE)));
+    scenario.simulation.await(scenario.getAdmin().restoreSnapshot("snapshot", TABLE, "restored"));
+
+    assertThat(scenario.simulation.await(scenario.observer.get("restored", KEY))).isEmpty();
+  }
+
+  @Test
+  void longerTimeToLiveAfterARejectedStepRevivesNothing() {
+    stopCoordinatorsAfterRejectedStep();
+    TableOptions options = TableOptions.DEFAULT.withTimeToLive(Duration.ofHours(1));
+
+    runCommandAtCoordinatorStart(scenario.getAdmin().alterTable(TABLE, options));
+
+    assertThat(scenario.simulation.await(scenario.observer.get(TABLE, KEY))).isEmpty();
+  }
+
+  /** The cell expires in the outage. The next term can read the clock of only one server. */
+  private void stopCoordinatorsAfterRejectedStep() {
+    SimulatedMachine owner = scenario.getOwner().getMachine();
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getMachine().jumpWallClock(Duration.ofMinutes(10)));
+    scenario.simulation.runFor(ClockFaults.READING_LIFETIME);
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    scenario.simulation.runFor(Duration.ofSeconds(70));
+    scenario.network.setFrameFilter(
+        (source, target, frame) ->
+            target != owner && Scenario.getMethodId(frame) == Methods.READ_CLOCK.id()
+                ? Verdict.HOLD
+                : Verdict.DELIVER);
+  }
+
+  private void runCommandAtCoordinatorStart(CompletableFuture<?> command) {
+    scenario.cluster.getCoordinators().forEach(Node::start);
+    scenario.simulation.runFor(Duration.ofSeconds(5));
+    releaseClockReadings();
+    scenario.simulation.await(command);
   }
 
   @Test
