@@ -11,5 +11,7 @@ An event whose key had expired in the source applied again, instead of failing w
 New writes get at least that timestamp, as they did in ranges with runs, so that none is saved below a cutoff.
 
 **Cost.** Until the cluster's time reaches the snapshot's, nothing in that table ages.
+While it is behind by more than the retention, a new event with the cluster's time fails with `KEY_EXPIRED`; likewise for the time to live and a put with that timestamp.
+Such an event is indistinguishable from the replay of one whose key the source has deleted, so accepting it would restore the double count.
 
-**Test.** `RestoreBeforeSnapshotTimeScenarioTest`.
+**Test.** `RestoreBeforeSnapshotTimeScenarioTest`. Its `eventWithTheClusterTimeIsSaved` is expected to fail.

@@ -3,6 +3,7 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.backup.BackupJob;
 import io.rowshard.backup.BackupRepository;
 import io.rowshard.backup.ClusterCalls;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster rejects the correction of its slow clocks, and restores a backup from its future. */
 @ForEachSeed
@@ -38,6 +40,35 @@ final class RestoreBeforeSnapshotTimeScenarioTest {
 
   @Test
   void replayCountsOnce(@TempDir Path directory) throws IOException {
+    long eventMillis = restoreIntoSlowCluster(directory);
+    scenario.save(createNewEvent());
+    assertReplaysHaveNoEffect(eventMillis);
+
+    List<Node> nodes = scenario.cluster.getNodes();
+    nodes.forEach(Node::kill);
+    nodes.forEach(Node::start);
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    scenario.save(Scenario.createPut("updates the client's estimate of the time"));
+    assertReplaysHaveNoEffect(eventMillis);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its event time is also that of events whose keys expired before the snapshot",
+      withExceptions = AssertionError.class)
+  void eventWithTheClusterTimeIsSaved(@TempDir Path directory) throws IOException {
+    restoreIntoSlowCluster(directory);
+    long nowMillis = scenario.observerProcess.getWallClockMillis();
+
+    var write = scenario.client.write(createNewEvent().idempotencyKey(toBytes("new"), nowMillis));
+
+    scenario.simulation.runUntil(write::isDone);
+    assertThat(write).isCompleted();
+  }
+
+  /** Returns the time of an event whose key expired before the snapshot. */
+  @CanIgnoreReturnValue
+  private long restoreIntoSlowCluster(Path directory) throws IOException {
     BackupLocation location =
         BackupLocation.newBuilder().setDirectory(directory.toString()).build();
     BackupRepository repository = BackupRepository.open(location);
@@ -56,14 +87,7 @@ final class RestoreBeforeSnapshotTimeScenarioTest {
     nodes.forEach(node -> node.getMachine().jumpWallClock(Duration.ofMinutes(3)));
     scenario.simulation.runFor(ClockFaults.READING_LIFETIME);
     awaitJob(new RestoreJob(connectToCluster(), location, repository.readManifest("backup")));
-    scenario.save(createNewEvent());
-    assertReplaysHaveNoEffect(eventMillis);
-
-    nodes.forEach(Node::kill);
-    nodes.forEach(Node::start);
-    scenario.simulation.runFor(Duration.ofSeconds(10));
-    scenario.save(Scenario.createPut("updates the client's estimate of the time"));
-    assertReplaysHaveNoEffect(eventMillis);
+    return eventMillis;
   }
 
   private void assertReplaysHaveNoEffect(long eventMillis) {
