@@ -186,6 +186,7 @@ final class RunEstimator {
       long rowMillis = summary.newestRowMillis();
       long keyMillis = summary.newestIdempotencyKeyMillis();
       return new SortedRun(
+          /* fileCount= */ 1,
           fileBytes,
           new SortedRun.Entries(
               summary.hasRows() ? fileBytes : 0, maxRowMillis, rowMillis, maxRowMillis),
@@ -201,6 +202,7 @@ final class RunEstimator {
     double hiddenShare = estimate == null ? 0 : estimate.getHiddenShare();
     double tombstoneShare = estimate == null ? 0 : estimate.tombstoneShare;
     return new SortedRun(
+        /* fileCount= */ 1,
         fileBytes,
         rows,
         describeEntries(footer.getIdempotencyKeys(), maxKeyMillis, ownShare),

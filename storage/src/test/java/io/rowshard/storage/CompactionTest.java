@@ -12,6 +12,7 @@ import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.segment.RunFiles.WriteClass;
+import io.rowshard.storage.RangeStore.PurgeState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Merges, expiry, repair and backpressure in a store. */
 class CompactionTest {
@@ -96,6 +99,32 @@ class CompactionTest {
 
     assertThat(fixture.store.getRuns()).hasSize(2).startsWith(largeRun);
     assertThat(fixture.scanAll()).hasSize(1_101);
+  }
+
+  /** The key of a deleted row becomes a hash, in a sorted run of its own. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runBudgetOfZeroMergesTheFilesOfAPurgeOnce(boolean isRowDeleted) {
+    TestMutation mutation = increment("row", "cents", 7).withIdempotencyKey("e1");
+    fixture.apply(mutation);
+    if (isRowDeleted) {
+      fixture.apply(deleteRow("row"));
+    }
+    fixture.flush();
+    fixture.store.startPurge();
+    fixture.simulation.runUntil(() -> fixture.store.getPurgeState() == PurgeState.COMPLETE);
+    fixture.compact();
+    assertThat(fixture.store.getRuns()).hasSizeGreaterThan(1);
+
+    fixture.engine.setRunBudget(0);
+    fixture.compact();
+
+    List<RunInfo> mergedRuns = fixture.store.getRuns();
+    assertThat(mergedRuns).hasSize(1);
+    fixture.simulation.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.store.getRuns()).isEqualTo(mergedRuns);
+    assertThat(((RangeStore.Result.Applied) fixture.apply(mutation)).isDuplicate()).isTrue();
+    assertThat(fixture.scanAll()).hasSize(isRowDeleted ? 0 : 1);
   }
 
   @Test

@@ -128,7 +128,7 @@ final class RangeModel {
         inputs.add(output);
         mergedRuns.add(output);
         copiedBytes += copyableBytes;
-        writtenFileCount += countFiles(output);
+        writtenFileCount += output.fileCount();
         mergedBytes += output.getRawBytes();
       }
     }
@@ -152,7 +152,7 @@ final class RangeModel {
     double coldFileBytes = 0;
     for (int index = 0; index < runs.size(); index++) {
       SortedRun run = runs.get(index);
-      fileCount += countFiles(run);
+      fileCount += run.fileCount();
       visitedRunCount += run.overlap();
       fileBytes += run.fileBytes();
       coldFileBytes +=
@@ -187,16 +187,14 @@ final class RangeModel {
 
   private SortedRun createRun(Entries rows, Entries keys, double compression) {
     double rowsPerDevice = rows.rawBytes() / UnitCosts.ROW_BYTES / load.devicesPerRange;
+    long fileBytes = (long) (compression * (rows.rawBytes() + keys.rawBytes()));
     return new SortedRun(
-        (long) (compression * (rows.rawBytes() + keys.rawBytes())),
+        (int) Math.max(1, Math.ceil((double) fileBytes / config.maxFileBytes())),
+        fileBytes,
         rows,
         keys,
         SortedRun.Garbage.NONE,
         rowsPerDevice < MIN_ROWS_PER_INTERVAL ? 1 : 0,
         false);
-  }
-
-  private double countFiles(SortedRun run) {
-    return Math.max(1, Math.ceil((double) run.fileBytes() / config.maxFileBytes()));
   }
 }

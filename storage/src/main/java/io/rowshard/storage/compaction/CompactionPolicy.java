@@ -254,7 +254,11 @@ public final class CompactionPolicy {
     return best;
   }
 
-  /** Finds as many of the newest runs as one small merge can replace, whatever their levels. */
+  /**
+   * Finds as many of the newest runs as one small merge can replace, whatever their levels. Memory
+   * is taken by each file, and a purge, a split or a merge of ranges can leave a small sorted run
+   * of several.
+   */
   private @Nullable Action findSmallRunsMerge() {
     int start = runs.size();
     for (long totalBytes = 0; start > 0 && !runs.get(start - 1).isBusy(); start--) {
@@ -263,7 +267,8 @@ public final class CompactionPolicy {
         break;
       }
     }
-    return runs.size() - start > 1 ? new Action(Kind.LEVEL, start, runs.size()) : null;
+    int fileCount = runs.subList(start, runs.size()).stream().mapToInt(SortedRun::fileCount).sum();
+    return fileCount > 1 ? new Action(Kind.LEVEL, start, runs.size()) : null;
   }
 
   /** Returns the number of runs of which a read visits about as many as of unordered ones. */

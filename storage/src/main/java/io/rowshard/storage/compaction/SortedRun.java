@@ -6,13 +6,20 @@ import io.rowshard.storage.run.RunSummary;
  * The output of one flush or merge: one or more consecutive runs with disjoint keys. All sizes are
  * estimates within the range's bounds.
  *
+ * @param fileCount the number of its runs
  * @param fileBytes its size after compression
  * @param keys its idempotency keys
  * @param overlap the share of its keys that lie within the key intervals of an older sorted run
  * @param isBusy whether a job rewrites one of its runs, or has recently failed to
  */
 public record SortedRun(
-    long fileBytes, Entries rows, Entries keys, Garbage garbage, double overlap, boolean isBusy) {
+    int fileCount,
+    long fileBytes,
+    Entries rows,
+    Entries keys,
+    Garbage garbage,
+    double overlap,
+    boolean isBusy) {
   /**
    * The entries of one namespace, with their size before compression.
    *
@@ -94,13 +101,14 @@ public record SortedRun(
             Math.max(rows.oldestMillis, olderMaxMillis),
             rows.newestMillis,
             Math.max(rows.maxCellMillis, olderMaxMillis));
-    return new SortedRun(fileBytes, deferred, keys, garbage, overlap, isBusy);
+    return new SortedRun(fileCount, fileBytes, deferred, keys, garbage, overlap, isBusy);
   }
 
   /** Returns the sorted run that has the files of this one and of {@code other}. */
   public SortedRun add(SortedRun other) {
     long totalBytes = fileBytes + other.fileBytes;
     return new SortedRun(
+        fileCount + other.fileCount,
         totalBytes,
         rows.add(other.rows),
         keys.add(other.keys),
