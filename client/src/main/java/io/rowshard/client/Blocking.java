@@ -1,6 +1,7 @@
 package io.rowshard.client;
 
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.runtime.FutureWaits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -12,7 +13,7 @@ final class Blocking {
   /** Returns the value of {@code future}, or throws its failure with this thread's stack trace. */
   static <T> T await(CompletableFuture<T> future) {
     try {
-      return future.get();
+      return FutureWaits.get(future);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new RowshardException(ErrorCode.INTERRUPTED, "the calling thread was interrupted", e);
@@ -24,7 +25,7 @@ final class Blocking {
   /** Like {@link #await}, but an interrupt only sets the thread's interrupt status. */
   static void awaitUninterruptibly(CompletableFuture<?> future) {
     try {
-      future.join();
+      FutureWaits.join(future);
     } catch (CompletionException e) {
       throw convertFailure(e);
     }

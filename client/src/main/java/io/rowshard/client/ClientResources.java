@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.SupervisedLoop;
+import io.rowshard.runtime.FutureWaits;
 import io.rowshard.runtime.NettyRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,7 +118,7 @@ public final class ClientResources implements AutoCloseable {
         .map(client -> client.closeWithoutReport(Duration.ZERO))
         .toList()
         .forEach(CompletableFuture::join);
-    clients.forEach(client -> client.whenFailuresRecorded().join());
+    clients.forEach(client -> FutureWaits.join(client.whenFailuresRecorded()));
     ioThreads.forEach(thread -> thread.runtime.close());
     callbackThreads.shutdown();
   }

@@ -10,6 +10,7 @@ import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.client.internal.SupervisedLoop;
 import io.rowshard.client.internal.SupervisedNetwork;
 import io.rowshard.client.internal.write.PendingWrite;
+import io.rowshard.runtime.FutureWaits;
 import io.rowshard.runtime.Network;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
@@ -335,7 +336,7 @@ public final class RowshardClient implements AutoCloseable {
     long timeoutNanos =
         Math.min(expiryNanos, nowNanos + config.getDeliveryTimeout().toNanos()) - nowNanos;
     try {
-      writable.get(timeoutNanos, NANOSECONDS);
+      FutureWaits.get(writable, timeoutNanos);
       while (dispatcher.isBacklogged() && System.nanoTime() - startNanos < timeoutNanos) {
         NANOSECONDS.sleep(BACKLOG_POLL_NANOS);
       }

@@ -37,6 +37,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -305,6 +306,30 @@ class RowshardClientTest {
       assertThat(threads.submit(() -> listFailedMutations(barrier)).get()).isEmpty();
       assertThat(listFailedMutations(barrier)).containsExactly(mutation);
       assertThat(listFailedMutations(barrier)).isEmpty();
+    }
+  }
+
+  /** There are more tasks than the common pool has spare threads. */
+  @Test
+  void flushInTheCommonPoolThrowsTheFailureOfItsOwnTask() throws IOException {
+    refuseWrites();
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      AtomicInteger taskCount = new AtomicInteger();
+      Runnable writeAndFlush =
+          () -> {
+            Mutation mutation = createIncrement("a" + taskCount.incrementAndGet());
+            var unused = client.write(mutation);
+            assertThat(client.get("t", encode("a"))).isEmpty();
+            assertThat(listFailedMutations(client::flush)).contains(mutation);
+          };
+
+      CompletableFuture.supplyAsync(
+              () ->
+                  IntStream.range(0, 600)
+                      .mapToObj(i -> CompletableFuture.runAsync(writeAndFlush))
+                      .toArray(CompletableFuture<?>[]::new))
+          .thenCompose(CompletableFuture::allOf)
+          .join();
     }
   }
 

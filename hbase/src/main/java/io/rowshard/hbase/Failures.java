@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteStatus;
+import io.rowshard.runtime.FutureWaits;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
@@ -48,7 +49,7 @@ final class Failures {
 
   static <T> T await(CompletableFuture<T> future) throws IOException {
     try {
-      return future.get();
+      return FutureWaits.get(future);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof UnsupportedOperationException unsupported) {
         throw unsupported;

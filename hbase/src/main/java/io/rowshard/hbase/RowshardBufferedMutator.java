@@ -3,6 +3,7 @@ package io.rowshard.hbase;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.rowshard.client.WriteResult;
+import io.rowshard.runtime.FutureWaits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -188,7 +189,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
     CompletableFuture<Void> writable = sequencer.whenRowWritable(mutation);
     if (!writable.isDone()) {
       endLinger();
-      writable.join();
+      FutureWaits.join(writable);
     }
     var write = new ExpiringWrite(mutation, call.estimateMaxCutoffMillis());
     return sequencer.startWrite(

@@ -8,6 +8,7 @@ import io.rowshard.client.ClientResources;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
+import io.rowshard.runtime.FutureWaits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -224,11 +225,11 @@ public final class RowshardConnection implements Connection {
   private void closeClients() {
     if (closed.compareAndSet(false, true)) {
       // A closed client would refuse the asynchronous writes that have not reached it yet.
-      directSession
-          .sequencer()
-          .whenWritesFinished()
-          .completeOnTimeout(null, settings.operationTimeoutMillis(), MILLISECONDS)
-          .join();
+      FutureWaits.join(
+          directSession
+              .sequencer()
+              .whenWritesFinished()
+              .completeOnTimeout(null, settings.operationTimeoutMillis(), MILLISECONDS));
       closeClient(bufferedClient);
       closeClient(directClient);
       resources.close();

@@ -1,0 +1,89 @@
+package io.rowshard.runtime;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * The waits of {@link CompletableFuture}, for an application's thread. On a worker of the common
+ * pool, the originals run the worker's queued tasks inside the wait. A flush in such a task would
+ * take the failures of the waiting one, because failures are reported by thread.
+ */
+public final class FutureWaits {
+  private FutureWaits() {}
+
+  /** Like {@link CompletableFuture#get()}. */
+  public static <T> T get(CompletableFuture<T> future)
+      throws InterruptedException, ExecutionException {
+    if (mayRunOtherTasks(future)) {
+      new Waiter(future, Long.MAX_VALUE).awaitInPool();
+    }
+    return future.get();
+  }
+
+  /** Like the timed {@code get} of {@link CompletableFuture}. */
+  public static <T> T get(CompletableFuture<T> future, long timeoutNanos)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    if (mayRunOtherTasks(future) && !new Waiter(future, timeoutNanos).awaitInPool()) {
+      throw new TimeoutException();
+    }
+    return future.get(timeoutNanos, NANOSECONDS);
+  }
+
+  /** Like {@link CompletableFuture#join()}. */
+  public static <T> T join(CompletableFuture<T> future) {
+    boolean isInterrupted = false;
+    while (mayRunOtherTasks(future)) {
+      try {
+        new Waiter(future, Long.MAX_VALUE).awaitInPool();
+      } catch (InterruptedException e) {
+        isInterrupted = true;
+      }
+    }
+    if (isInterrupted) {
+      Thread.currentThread().interrupt();
+    }
+    return future.join();
+  }
+
+  private static boolean mayRunOtherTasks(CompletableFuture<?> future) {
+    return ForkJoinTask.inForkJoinPool() && !future.isDone();
+  }
+
+  private static final class Waiter implements ForkJoinPool.ManagedBlocker {
+    private final CountDownLatch completion = new CountDownLatch(1);
+    private final long timeoutNanos;
+
+    Waiter(CompletableFuture<?> future, long timeoutNanos) {
+      this.timeoutNanos = timeoutNanos;
+      var unused = future.whenComplete((value, failure) -> completion.countDown());
+    }
+
+    /** Returns whether the future has completed within the timeout. */
+    boolean awaitInPool() throws InterruptedException {
+      try {
+        ForkJoinPool.managedBlock(this);
+      } catch (RejectedExecutionException e) {
+        block(); // The pool has reached its limit of spare threads.
+      }
+      return isReleasable();
+    }
+
+    @Override
+    public boolean block() throws InterruptedException {
+      var unused = completion.await(timeoutNanos, NANOSECONDS);
+      return true;
+    }
+
+    @Override
+    public boolean isReleasable() {
+      return completion.getCount() == 0;
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.rowshard.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class FutureWaitsTest {
+  private final ForkJoinPool pool = new ForkJoinPool(1);
+  private final CompletableFuture<String> future = new CompletableFuture<>();
+
+  @AfterEach
+  void stopPool() {
+    pool.shutdownNow();
+  }
+
+  @Test
+  void waitInAPoolEndsAtItsTimeoutOrAnInterrupt() {
+    runInPool(
+        () -> {
+          assertThatThrownBy(() -> FutureWaits.get(future, MILLISECONDS.toNanos(1)))
+              .isInstanceOf(TimeoutException.class);
+          Thread.currentThread().interrupt();
+          assertThatThrownBy(() -> FutureWaits.get(future))
+              .isInstanceOf(InterruptedException.class);
+        });
+  }
+
+  @Test
+  void joinKeepsAnInterruptAndLetsAnotherWorkerCompleteTheFuture() {
+    runInPool(
+        () -> {
+          pool.execute(() -> future.complete("value"));
+          Thread.currentThread().interrupt();
+
+          assertThat(FutureWaits.join(future)).isEqualTo("value");
+          assertThat(Thread.interrupted()).isTrue();
+        });
+  }
+
+  @Test
+  void waitInAPoolThrowsTheFailure() {
+    Exception failure = new IllegalStateException();
+    runInPool(
+        () -> {
+          pool.execute(() -> future.completeExceptionally(failure));
+
+          assertThatThrownBy(() -> FutureWaits.get(future))
+              .isInstanceOf(ExecutionException.class)
+              .hasCause(failure);
+        });
+  }
+
+  private void runInPool(Runnable task) {
+    CompletableFuture.runAsync(task, pool).join();
+  }
+}
