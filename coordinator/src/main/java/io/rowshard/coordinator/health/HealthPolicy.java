@@ -259,8 +259,10 @@ final class HealthPolicy {
 
   /**
    * No file may lie in one rack while another has a live server. So if most servers of the largest
-   * rack can use none elsewhere, those must go although they send heartbeats. Servers that can
-   * store their files without that rack stay, because it could not even recover their logs.
+   * rack can use none elsewhere, those must go although they send heartbeats. An idle log does not
+   * notice a hung disk, so one report suffices if all of those report a stall themselves. Servers
+   * that can store their files without that rack stay, because it could not even recover their
+   * logs.
    */
   private void evictUnusableRacks() {
     List<Member> running = selectMembers(SERVING, STALLED);
@@ -276,11 +278,13 @@ final class HealthPolicy {
     for (List<Member> rack : racks.values()) {
       long blockedCount =
           rack.stream().filter(member -> member.observed.blockedByOtherRacks()).count();
-      if (2 * rack.size() >= members.size()
-          && 2 * blockedCount > rack.size()
-          && canRecoverRanges(rack)) {
+      if (2 * rack.size() >= members.size() && blockedCount > 0 && canRecoverRanges(rack)) {
         List<Member> others = new ArrayList<>(running);
         others.removeAll(rack);
+        if (2 * blockedCount <= rack.size()
+            && !excludeDecommissioned(others).stream().allMatch(this::hasStallTimedOut)) {
+          continue;
+        }
         // The reports can be older than the return of a server.
         boolean areReportsCurrent =
             others.stream()
@@ -324,11 +328,15 @@ final class HealthPolicy {
     stalled.stream()
         .filter(member -> member.observed.logStallNanos() > loadDelayNanos)
         .filter(member -> member.observed.rangeCount() > 0)
-        .filter(member -> member.observed.logStallNanos() >= getTimeoutNanos(member, timeoutNanos))
-        // The lack of a coordinator can stall a log, so this term must have seen the stall last.
-        .filter(member -> nowNanos - member.health.sinceNanos() >= timeoutNanos / 2)
+        .filter(this::hasStallTimedOut)
         .limit(Math.max(0, (long) getMaxDisplacedServerCount() - recentCount))
         .forEach(member -> evictServer(member, Cause.LOG_STALL));
+  }
+
+  private boolean hasStallTimedOut(Member member) {
+    return member.observed.logStallNanos() >= getTimeoutNanos(member, timeoutNanos)
+        // The lack of a coordinator can stall a log, so this term must have seen the stall last.
+        && nowNanos - member.health.sinceNanos() >= timeoutNanos / 2;
   }
 
   /** Every table command waits for such a server, so it has as long as one without heartbeats. */

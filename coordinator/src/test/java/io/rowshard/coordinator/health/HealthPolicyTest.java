@@ -99,6 +99,9 @@ final class HealthPolicyTest {
           coordinator loses all racks     | 12/3 | 5 PARTITIONED 0-11, 40 NONE 0-11 | none
           two racks cannot use each other |  8/2 | 5 BLOCKED 0-7, 6 NONE 0-3       | 5.0 UNUSABLE_RACK 4 5 6 7
           half of a rack is blocked       |  8/2 | 5 BLOCKED 0-1, 6 NONE 0-1       | none
+          one blocked, other rack stalled | 4+1 | 5 BLOCKED 0, 5 STALLED 1, 5 STALLED 4, 12 NONE 0-1 | 6.5 UNUSABLE_RACK 4
+          one blocked, brief other stall  | 4+1 | 5 BLOCKED 0, 5 STALLED 1, 5 STALLED 4, 6 NONE 4, 6 NONE 1, 6.25 NONE 0 | none
+          one blocked, other rack in part | 6+2 | 5 BLOCKED 0, 5 STALLED 1, 5 STALLED 7, 12 NONE 0-7 | none
           one of three racks is blocked   | 12/3 | 5 BLOCKED 0-3, 9 NONE 0-3       | none
           largest of three racks is blocked | 4+2+2 | 5 BLOCKED 0-3, 9 NONE 0-3    | none
           third rack is already evicted   | 4+2+2 | 5 DEAD 6-7, 20 BLOCKED 0-3, 21 NONE 0-3 | 5.0 CRASH 6 7, 20.0 UNUSABLE_RACK 4 5

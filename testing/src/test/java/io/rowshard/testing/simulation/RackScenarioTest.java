@@ -143,6 +143,32 @@ class RackScenarioTest {
         .isLessThan(4 * config.rpcTimeoutNanos());
   }
 
+  /**
+   * An idle log waits for no disk, so only two of the four servers find the second rack unusable.
+   * With the hung one, three logs stall, which is too many for an eviction with {@code LOG_STALL}.
+   */
+  @Test
+  void hungDiskInTheSecondRackIsEvictedAlthoughHalfOfTheFirstIsIdle() {
+    Scenario scenario = new Scenario(seed, SINGLE_SERVER_SECOND_RACK);
+    List<Node> servers = scenario.cluster.getServers();
+    scenario.simulation.await(scenario.getAdmin().createTable(SPREAD_TABLE, SPREAD_KEYS));
+    for (byte[] key : SPREAD_KEYS) {
+      scenario.simulation.await(
+          scenario
+              .getAdmin()
+              .moveRange(
+                  SPREAD_TABLE, key, SimulatedCluster.getClientAddress(servers.get(key[0] % 2))));
+    }
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    LastingFault.HUNG_DISK.inject(scenario.cluster, servers.get(4));
+    long startNanos = scenario.simulation.getNowNanos();
+
+    writeToEveryRange(scenario, 1);
+
+    assertThat(scenario.simulation.getNowNanos() - startNanos)
+        .isLessThan(3 * SegmentConfig.builder().build().rpcTimeoutNanos());
+  }
+
   @Test
   void fullDiskInTheSecondRackRefusesWritesAndServesReads() {
     Scenario scenario = new Scenario(seed, SINGLE_SERVER_SECOND_RACK);
