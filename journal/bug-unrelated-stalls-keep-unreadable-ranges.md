@@ -8,4 +8,4 @@
 
 **Fix.** A range stays only while one of its runs has too few holders that are responsive and not stalled.
 
-**Test.** `FailureDetectionTest.unreadableRangesMoveWhileOnlyOtherServersAreStalled`. The ranges of the earlier fix's test had no runs, and now have one on the stalled servers.
+**Test.** `FailureDetectionTest.unreadableRangesMoveWhileOnlyOtherServersAreStalled`. The fix went too far for [holders whose reads fail](bug-hung-and-failing-reads-stop-puts.md).

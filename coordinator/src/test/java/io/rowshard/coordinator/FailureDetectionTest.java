@@ -309,7 +309,6 @@ class FailureDetectionTest {
   @ValueSource(booleans = {true, false})
   void unreadableRangesStayWhileAllTheirHoldersMayBeStalled(boolean areHoldersStalled) {
     ControlPlane cluster = new ControlPlane(6, 60);
-    addRuns(cluster.servers.get(0), cluster.servers.subList(2, 5));
     cluster
         .servers
         .subList(2, 6)
@@ -319,6 +318,21 @@ class FailureDetectionTest {
     cluster.runForSeconds(20);
 
     assertThat(cluster.getCount("moves") == 0).isEqualTo(areHoldersStalled);
+  }
+
+  /** Servers 3 to 5 are stalled. A holder whose reads fail at once reports no stall. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void unreadableRangesStayWhileThreeServersAreStalledIncludingAHolder(int stalledHolderCount) {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    ModelServer owner = cluster.servers.get(0);
+    addRuns(owner, cluster.servers.subList(stalledHolderCount, stalledHolderCount + 3));
+    cluster.servers.subList(3, 6).forEach(server -> server.health.setLogStallMillis(10_000));
+    listRangeIds(cluster).get(0).forEach(owner.health::addUnreadableRangeIds);
+
+    cluster.runForSeconds(20);
+
+    assertThat(cluster.getCount("moves")).isZero();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.ExponentialBackoff;
 import java.util.LinkedHashMap;
@@ -120,11 +121,31 @@ public final class OpenFailurePolicy {
 
   /** No new owner could then open the range, which still saves puts where it is. */
   private boolean mayAllHoldersBeStalled(Range range) {
-    return Manifests.listRunFiles(range.decodeRecord().getManifest()).stream()
-        .anyMatch(
-            file ->
-                file.getServerIdsList().stream().filter(this::isServing).count()
-                    < Replicas.getRequiredCount(file));
+    List<FileInfo> files = Manifests.listRunFiles(range.decodeRecord().getManifest());
+    return files.stream().anyMatch(this::lacksServingHolders) || isAffectedByWideStall(files);
+  }
+
+  private boolean lacksServingHolders(FileInfo file) {
+    return file.getServerIdsList().stream().filter(this::isServing).count()
+        < Replicas.getRequiredCount(file);
+  }
+
+  /**
+   * Returns whether as many servers are stalled as a run has replicas, and one of them may hold an
+   * unreadable run. Its other holders may then fail their reads too, which no heartbeat reports. If
+   * {@code files} is empty, the run is not committed yet, so its holders are unknown.
+   */
+  private boolean isAffectedByWideStall(List<FileInfo> files) {
+    List<Integer> stalledIds =
+        metadata.getServers().stream()
+            .filter(server -> server.health.isStalled())
+            .map(server -> server.id)
+            .toList();
+    return stalledIds.size() >= Server.MIN_MACHINE_COUNT
+        && (files.isEmpty()
+            || files.stream()
+                .flatMap(file -> file.getServerIdsList().stream())
+                .anyMatch(stalledIds::contains));
   }
 
   private boolean isServing(int serverId) {
