@@ -3,6 +3,7 @@ package io.rowshard.client;
 import static io.rowshard.client.ClientSimulation.createIncrement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -100,6 +101,16 @@ final class FlushReportTest {
 
     assertThat(listFailedKeys(client.flush())).containsExactlyInAnyOrder("a1", "a2");
     assertThat(listFailedKeys(client.close(ofSeconds(1)))).isEmpty();
+  }
+
+  @Test
+  void timeoutThatDoesNotElapseRetrievesNoFailure() {
+    var limited = flushBatch("a1").orTimeout(1, DAYS).thenRun(() -> {});
+    var defaulted = flushBatch("a2").thenRun(() -> {}).completeOnTimeout(null, 1, DAYS);
+    test.simulation.runFor(ofSeconds(1));
+
+    assertThat(List.of(limited, defaulted)).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(listFailedKeys(client.close(ofSeconds(1)))).containsExactlyInAnyOrder("a1", "a2");
   }
 
   @Test

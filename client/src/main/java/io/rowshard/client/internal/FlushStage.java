@@ -64,6 +64,31 @@ class FlushStage<T> extends CompletableFuture<T> {
     return super.completeExceptionally(failure);
   }
 
+  @Override
+  public CompletableFuture<T> orTimeout(long timeout, TimeUnit unit) {
+    return completeFromTimer(new CompletableFuture<T>().orTimeout(timeout, unit));
+  }
+
+  @Override
+  public CompletableFuture<T> completeOnTimeout(@Nullable T value, long timeout, TimeUnit unit) {
+    return completeFromTimer(new CompletableFuture<T>().completeOnTimeout(value, timeout, unit));
+  }
+
+  /** The inherited timeouts call {@link #whenComplete}, which would retrieve the failures. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The actions only complete futures.
+  private CompletableFuture<T> completeFromTimer(CompletableFuture<T> timer) {
+    timer.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            complete(value);
+          } else {
+            completeExceptionally(failure);
+          }
+        });
+    super.whenComplete((value, failure) -> timer.complete(value));
+    return this;
+  }
+
   /** Precedes the completion, so that a flush that follows it finds the report. */
   private void abandonIfPending() {
     if (!isDone()) {
