@@ -281,8 +281,7 @@ final class CsvRecordReader implements RecordReader {
 
     @Override
     public FileRecord parseFields() {
-      boolean hasMetadata = metadataIndex >= 0 && metadataIndex < fields.size();
-      RecordMetadata metadata = RecordMetadata.parse(hasMetadata ? fields.get(metadataIndex) : "");
+      RecordMetadata metadata = RecordMetadata.parse(getMetadataText());
       if (checksLineBreaks) {
         checkLineBreaks();
       }
@@ -309,9 +308,7 @@ final class CsvRecordReader implements RecordReader {
           metadata.escaping != null || !CsvHeader.isRepeatedBy(values),
           "the line repeats the header");
       checkArgument(
-          !isUnterminated
-              || metadataIndex != header.fields().size() - 1
-              || (hasMetadata && !fields.get(metadataIndex).isEmpty()),
+          !mayBeTruncated(),
           "the file ends before this record's field %s, so it may be truncated; if the record is complete, end it with a line break",
           RecordMetadata.FIELD);
       return new FileRecord(values, metadata);
@@ -338,8 +335,21 @@ final class CsvRecordReader implements RecordReader {
       while (texts.size() <= metadataIndex) {
         texts.add("");
       }
-      texts.set(metadataIndex, metadataCompleter.apply(texts.get(metadataIndex)));
+      // The rejected line gets a line break and metadata, so only this property shows the defect.
+      String metadataText =
+          mayBeTruncated() ? RecordMetadata.TRUNCATED_PROPERTY : getMetadataText();
+      texts.set(metadataIndex, metadataCompleter.apply(metadataText));
       return formatLine(reason, texts);
+    }
+
+    private String getMetadataText() {
+      return metadataIndex >= 0 && metadataIndex < fields.size() ? fields.get(metadataIndex) : "";
+    }
+
+    private boolean mayBeTruncated() {
+      return isUnterminated
+          && metadataIndex == header.fields().size() - 1
+          && getMetadataText().isEmpty();
     }
 
     private void checkLineBreaks() {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class RecordMetadata {
   static final String FIELD = "_rowshard";
 
+  /** Marks a rejected record whose last value may be partial, until a user removes it. */
+  static final String TRUNCATED_PROPERTY = "truncated=true";
+
   @Nullable String keyColumn;
   @Nullable ByteEncoding keyEncoding;
   @Nullable ByteEncoding columnEncoding;
@@ -52,6 +55,11 @@ final class RecordMetadata {
       return metadata;
     }
     for (String property : Splitter.on('&').split(text)) {
+      checkArgument(
+          !property.equals(TRUNCATED_PROPERTY),
+          "an earlier file ended inside this record, so it may be truncated; complete it, and remove '%s' and its '&' from the field %s",
+          TRUNCATED_PROPERTY,
+          FIELD);
       List<String> parts = Splitter.on('=').splitToList(property);
       try {
         checkArgument(parts.size() == 2);
