@@ -11,4 +11,8 @@ If no coordinator can call the servers, none resigns. Nor does a leader that mis
 
 **Cost.** Coordinators serve `Probe`. During the fault, each standby pings those servers once a second.
 
-**Test.** `IsolatedLeaderTest.leaderThatReceivesHeartbeatsButNoResponsesResigns`.
+**Open.** If each standby misses a server's heartbeats, none has as many callers, so the leader stays. A standby that replaced it would resign for it in turn, because
+the rule for incoming calls ignores outgoing ones. A fix needs one ranking of both, which was not attempted.
+
+**Tests.** `IsolatedLeaderTest.leaderThatReceivesHeartbeatsButNoResponsesResigns`, `IsolationMonitorTest.resignsOnlyIfAStandbyCanCallAMajorityThatTheLeaderCannot`.
+Expected to fail: `IsolationMonitorTest.leaderThatCannotCallAnyServerResignsIfTheStandbysMissOneServer`.

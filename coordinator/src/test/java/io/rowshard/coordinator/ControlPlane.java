@@ -97,6 +97,13 @@ public final class ControlPlane {
         .orElseThrow();
   }
 
+  public List<Address> listStandbyAddresses() {
+    return IntStream.range(0, COORDINATOR_COUNT)
+        .filter(index -> !coordinators[index].isActive())
+        .mapToObj(addresses::get)
+        .toList();
+  }
+
   ModelServer addServer() {
     serverMachines.add(simulation.addMachine("server-" + servers.size()));
     servers.add(null);

@@ -73,6 +73,7 @@ public final class ModelServer {
   public LongConsumer commitLatencyListener = nanos -> {};
   public boolean releasesRanges = true;
   public BooleanSupplier answersClockReads = () -> true;
+  public boolean answersPings = true;
   public boolean opensRanges = true;
   public boolean callsStandbys;
   public long highestVersion;
@@ -113,12 +114,15 @@ public final class ModelServer {
     RpcServer rpcServer = new RpcServer(this.network, 1 << 20);
     rpcServer.register(
         Methods.PING,
-        (request, responder) ->
+        (request, responder) -> {
+          if (answersPings) {
             responder.respond(
                 PingResponse.newBuilder()
                     .setIncarnation(info.getIncarnation())
                     .setHighestMetadataVersion(highestVersion)
-                    .build()));
+                    .build());
+          }
+        });
     rpcServer.register(
         Methods.CHECK_REPLICAS,
         (request, responder) ->

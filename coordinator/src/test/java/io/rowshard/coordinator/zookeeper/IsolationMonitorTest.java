@@ -1,10 +1,12 @@
 package io.rowshard.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.coordinator.ControlPlane;
 import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.protocol.proto.Reachability;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.Address;
 import io.rowshard.simulator.SimulatedProcess;
 import java.util.ArrayList;
@@ -12,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class IsolationMonitorTest {
   @ParameterizedTest
@@ -43,6 +47,40 @@ class IsolationMonitorTest {
     plane.runForSeconds(90);
 
     assertThat(!reasons.isEmpty()).isEqualTo(expectsResignation);
+  }
+
+  /** The leader calls the servers to read their clocks, and a standby to ping them. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, 0, true",
+    "3, 1, true",
+    "3, 2, false",
+    "3, 3, false",
+    "2, 1, false",
+    "1, 0, false"
+  })
+  void resignsOnlyIfAStandbyCanCallAMajorityThatTheLeaderCannot(
+      int leaderMissCount, int standbyMissCount, boolean expectsResignation) {
+    ControlPlane plane = startPlaneWithUnansweredCalls(leaderMissCount);
+    plane.servers.subList(0, standbyMissCount).forEach(server -> server.answersPings = false);
+
+    List<String> reasons = collectResignationReasons(plane);
+
+    assertThat(!reasons.isEmpty()).as("reasons=%s", reasons).isEqualTo(expectsResignation);
+    assertThat(reasons).allMatch(reason -> reason.contains("answer a standby's calls"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a standby with as many callers as the leader is asked to ping the servers",
+      withExceptions = MultipleFailuresError.class)
+  void leaderThatCannotCallAnyServerResignsIfTheStandbysMissOneServer() {
+    ControlPlane plane = startPlaneWithUnansweredCalls(3);
+    plane.servers.get(0).callsStandbys = false;
+
+    List<String> reasons = collectResignationReasons(plane);
+
+    assertSoftly(softly -> softly.assertThat(reasons).as("resignations").isNotEmpty());
   }
 
   @ParameterizedTest
@@ -113,6 +151,38 @@ class IsolationMonitorTest {
 
     assertThat(IsolationMonitor.findResignationReason(createReachability(2, false), standby, true))
         .isNotNull();
+  }
+
+  /** Starts three servers, of which the first {@code leaderMissCount} do not answer the leader. */
+  private static ControlPlane startPlaneWithUnansweredCalls(int leaderMissCount) {
+    ControlPlane plane = new ControlPlane(3, 0);
+    plane.servers.forEach(server -> server.callsStandbys = true);
+    plane
+        .servers
+        .subList(0, leaderMissCount)
+        .forEach(server -> server.answersClockReads = () -> false);
+    return plane;
+  }
+
+  /** Runs the active coordinator's monitors of both standbys. */
+  private static List<String> collectResignationReasons(ControlPlane plane) {
+    SimulatedProcess process = plane.getActiveCoordinator();
+    CoordinatorReports reports = new CoordinatorReports(3, () -> 0);
+    List<String> reasons = new ArrayList<>();
+    for (Address standby : plane.listStandbyAddresses()) {
+      IsolationMonitor monitor =
+          new IsolationMonitor(
+              process,
+              plane.getCoordinator(process),
+              ClusterNetwork.createForNode(process.getNetwork(), ""),
+              standby,
+              reports,
+              reasons::add);
+      process.execute(monitor::pollStandby);
+    }
+    plane.runForSeconds(90);
+    assertThat(reports.listReachableVoters()).as("the standbys that answer").hasSize(2);
+    return reasons;
   }
 
   private static Reachability createReachability(int serverCount, boolean isExpired) {
