@@ -26,3 +26,13 @@ correction of a setback (24 seeds), and logs that avoid only the last suspect (1
 | `TableChangeScenarioTest` | A partition before the command | A test of its own, through another server |
 
 `StallPolicyTest` is exact, and unchanged. Its former bound of 1.5 buffers was the cause of [a bug](bug-successive-failures-block-write.md).
+
+A third review found product changes that no test needed. Each of these tests fails without the change:
+
+| Change | Test |
+|---|---|
+| An idle server reloads its certificate. | `CertificateExpiryTest`, which had kept that check only for a coordinator |
+| A range with an unreadable run is not mergeable. `confirmRuns` also prevents the merge, but not the move before it. | `RangeMergeScenarioTest.rangeWithALostRunAndItsNeighborAreNotMovedTogether` |
+| A put overwrites only its own columns. | `RepeatedFailureTest.repeatedPutOfAnotherColumnAndIncrementLeaveOne`, now also with a put that is a repetition |
+| A backup explains a copied size above the total. | `BackupSummaryTextTest` |
+| A leader stays if the standbys cannot call the servers either. | `IsolationMonitorTest` |

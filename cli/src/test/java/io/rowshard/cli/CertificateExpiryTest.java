@@ -44,6 +44,10 @@ final class CertificateExpiryTest {
               .findAny()
               .orElseThrow();
       checkReloadDuringArchiveCreation(cluster, coordinator);
+      LocalNode idleServer = cluster.getServers().get(0);
+      checkReloadDuringArchiveCreation(cluster, idleServer);
+      idleServer.kill(); // Its certificate must not be the one that expires.
+      assertThat(cluster.startNode(idleServer)).isTrue();
 
       // The nodes must open their connections with the certificate that then expires.
       Instant expiry = issueNodeCertificate(Duration.ofSeconds(30));
@@ -126,7 +130,7 @@ final class CertificateExpiryTest {
   private void checkReloadDuringArchiveCreation(LocalCluster cluster, LocalNode node)
       throws Exception {
     // The archive's input is a FIFO, so its creation never ends.
-    Path prefix = directory.resolve("archive");
+    Path prefix = Files.createTempDirectory(directory, "archive").resolve("archive");
     assertThat(new ProcessBuilder("mkfifo", prefix + ".classes").start().waitFor()).isZero();
     issueNodeCertificate(Duration.ofDays(1));
     node.kill();

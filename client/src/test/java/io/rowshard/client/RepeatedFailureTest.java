@@ -183,12 +183,14 @@ final class RepeatedFailureTest {
     assertThat(test.getCounter("a")).isOne();
   }
 
-  @Test
-  void repeatedPutOfAnotherColumnAndIncrementLeaveOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedPutOfAnotherColumnAndIncrementLeaveOne(boolean isPutACopy) {
+    Mutation put = isPutACopy ? listFailureTwice(createPut("a", "value")) : createPut("a", "value");
     Mutation copy = listFailureTwice();
 
     for (int i = 0; i < 2; i++) {
-      var unusedPut = client.write(createPut("a", "value"));
+      var unusedPut = client.write(put);
       var unusedIncrement = client.write(copy);
     }
 

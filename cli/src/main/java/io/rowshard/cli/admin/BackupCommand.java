@@ -211,18 +211,22 @@ public final class BackupCommand {
     }
   }
 
+  static String formatTransfer(String verb, BackupSummary summary) {
+    return String.format(
+        Locale.ROOT,
+        summary.copiedBytes() <= summary.totalBytes()
+            ? "%s %s: copied %,d of %,d bytes, as of %s"
+            : "%s %s: copied %,d bytes, including repeated files, for a total of %,d, as of %s",
+        verb,
+        String.join(", ", summary.tables()),
+        summary.copiedBytes(),
+        summary.totalBytes(),
+        summary.snapshotTime());
+  }
+
   private static void printTransfer(Output output, String verb, BackupSummary summary) {
     output.printResult(
-        String.format(
-            Locale.ROOT,
-            summary.copiedBytes() <= summary.totalBytes()
-                ? "%s %s: copied %,d of %,d bytes, as of %s"
-                : "%s %s: copied %,d bytes, including repeated files, for a total of %,d, as of %s",
-            verb,
-            String.join(", ", summary.tables()),
-            summary.copiedBytes(),
-            summary.totalBytes(),
-            summary.snapshotTime()),
+        formatTransfer(verb, summary),
         Output.createObject(
             "tables",
             summary.tables(),

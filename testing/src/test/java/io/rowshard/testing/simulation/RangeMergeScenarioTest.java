@@ -191,6 +191,20 @@ class RangeMergeScenarioTest {
     awaitRangeCount(1);
   }
 
+  /** The pair cannot merge, so a move would only interrupt the requests to one of them. */
+  @Test
+  void rangeWithALostRunAndItsNeighborAreNotMovedTogether() {
+    splitByLoad();
+    simulation.runFor(Duration.ofSeconds(10)); // The balancer separates the ranges.
+    loseLowerRun();
+    List<Integer> logIds = listOwnerLogIds();
+    assertThat(logIds).hasSize(2).doesNotHaveDuplicates();
+
+    simulation.runFor(MERGE_TIMEOUT);
+
+    assertThat(listOwnerLogIds()).isEqualTo(logIds);
+  }
+
   @Test
   void acceptedLossRefusesNoEventOfTheNeighbor() {
     splitByLoad();
@@ -340,6 +354,10 @@ class RangeMergeScenarioTest {
 
   private static List<Long> listRunFileIds(RangeRecord range) {
     return Lists.transform(Manifests.listRunFiles(range.getManifest()), FileInfo::getFileId);
+  }
+
+  private List<Integer> listOwnerLogIds() {
+    return List.of(getLowerRange().getOwnerLogId(), scenario.getRange().getOwnerLogId());
   }
 
   private int getRangeCount() {
