@@ -438,6 +438,17 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void jsonErrorAtASupplementaryCharacterRejectsOnlyItsLine() throws IOException {
+    String invalidLine = "{\"key\":\"a\",\"note\":\"said \"\ud83d\ude00\"\"}";
+    Path file = writeFile("emoji.jsonl", invalidLine + "\n{\"key\":\"b\",\"note\":\"valid\"}\n");
+
+    assertFailure(run("import", table, file), 4, "invalid JSON");
+
+    assertThat(Files.readString(Path.of(file + ".rejected.jsonl"))).contains("\ud83d\ude00");
+    runSuccessfully("get", table, "b");
+  }
+
+  @Test
   void rejectsFileKeepsTheCountersOfItsInput() throws IOException {
     Path file = writeFile("edited.csv", "key,n,_rowshard\nk1,7,counter=n\nk2,1.5\n");
     assertFailure(run("import", table, file), 4, "'1.5' of counter 'n'");

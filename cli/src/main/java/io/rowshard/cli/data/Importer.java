@@ -148,7 +148,11 @@ final class Importer implements Closeable {
       rejects = new AtomicFile(rejectsFile);
       rejects.getWriter().write(reader.formatRejectionHeader());
     }
-    rejects.getWriter().write(record.formatRejection(reason, schema::completeRejectedMetadata));
+    // A message can quote half of a surrogate pair, which the file's encoder would refuse.
+    String encodableReason = new String(reason.getBytes(UTF_8), UTF_8);
+    rejects
+        .getWriter()
+        .write(record.formatRejection(encodableReason, schema::completeRejectedMetadata));
     if (++rejectedCount <= MAX_PRINTED_REJECTIONS) {
       errors.println(
           "rejected "
