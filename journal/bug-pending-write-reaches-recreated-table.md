@@ -17,3 +17,6 @@ change, so a table that is restored with one still accepts such a write.
 
 **Tests:** In `SchemaChangeTest`: `bufferedRowDoesNotReachATableThatIsCreatedAgainWithoutItsFamily`, `restoredTableAcceptsOnlyTheBufferedRowsOfItsFamilies`,
 `truncatedTableAcceptsOnlyTheBufferedRowsOfItsFamilies` and `callsThatFoundNoTableDoNotReachALaterTable`.
+
+**Open:** `bufferedRowDoesNotReachARestoredVersion2TableWithoutItsFamily` is expected to fail. Such a schema is a row of `hbase:schemas`, which the coordinator that
+restores the table does not decode. No further fix was attempted.

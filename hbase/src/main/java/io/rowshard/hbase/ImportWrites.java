@@ -2,6 +2,7 @@ package io.rowshard.hbase;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.rowshard.protocol.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
@@ -52,7 +54,23 @@ final class ImportWrites implements JobWrites {
     if (mutation instanceof Put put) {
       return removeDeletedCells(put);
     }
-    return List.of(mutation instanceof Delete delete ? expandDelete(delete) : List.of(mutation));
+    return mutation instanceof Delete delete ? convertDelete(delete) : List.of(List.of(mutation));
+  }
+
+  /**
+   * Writes a wide delete in parts, and then its revealed cells. The job changes a row in separate
+   * mutations, so it does not rely on a row's atomicity.
+   */
+  private List<List<Mutation>> convertDelete(Delete delete) throws IOException {
+    List<Mutation> steps = expandDelete(delete);
+    if (steps.stream().mapToInt(Mutation::size).sum() <= Limits.MAX_EVALUATED_COLUMN_COUNT) {
+      return List.of(steps);
+    }
+    return Stream.concat(
+            Mutations.splitDelete(delete, Limits.MAX_EVALUATED_COLUMN_COUNT).stream(),
+            steps.stream().skip(1))
+        .map(List::of)
+        .toList();
   }
 
   private List<List<Mutation>> removeDeletedCells(Put put) throws IOException {

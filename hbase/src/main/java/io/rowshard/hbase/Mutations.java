@@ -3,6 +3,7 @@ package io.rowshard.hbase;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.apache.hadoop.hbase.HConstants.LATEST_TIMESTAMP;
 
+import com.google.common.collect.Lists;
 import io.rowshard.client.WriteResult;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -112,6 +113,23 @@ final class Mutations {
       }
     }
     return copy;
+  }
+
+  /** Returns the markers of {@code delete} in deletes of at most {@code maxCellCount} each. */
+  static List<Delete> splitDelete(Delete delete, int maxCellCount) throws IOException {
+    if (delete.size() <= maxCellCount) {
+      return List.of(delete);
+    }
+    Unsupported.rejectAttributes(delete);
+    List<Delete> parts = new ArrayList<>();
+    for (List<Cell> cells : Lists.partition(getCells(delete), maxCellCount)) {
+      Delete part = new Delete(delete.getRow());
+      for (Cell cell : cells) {
+        part.add(cell);
+      }
+      parts.add(part);
+    }
+    return parts;
   }
 
   private static boolean returnsCells(Mutation mutation) {

@@ -143,7 +143,7 @@ final class RowshardAsyncTable {
     try {
       return context.openScanner(scan);
     } catch (IOException e) {
-      return FailedScanner.createScanner(e);
+      return FailedScanner.createScanner(scan, e);
     }
   }
 

@@ -1,30 +1,40 @@
 package io.rowshard.hbase;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.client.Admin;
 import io.rowshard.client.RangeLocation;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.NoServerForRegionException;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.RegionInfoBuilder;
 import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** Presents a table's ranges as regions. An unassigned one has no server name. Thread-safe. */
+/** Presents a table's ranges as regions. A listed one may have no server name. Thread-safe. */
 final class RowshardRegionLocator implements RegionLocator {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
   private final TableName name;
   private final Admin admin;
+  private final int timeoutMillis;
   private volatile @Nullable NavigableMap<byte[], HRegionLocation> locationsByStartKey;
 
-  RowshardRegionLocator(TableName name, Admin admin) {
+  RowshardRegionLocator(TableName name, Admin admin, int timeoutMillis) {
     this.name = name;
     this.admin = admin;
+    this.timeoutMillis = timeoutMillis;
   }
 
   @Override
@@ -32,12 +42,30 @@ final class RowshardRegionLocator implements RegionLocator {
     return name;
   }
 
+  /** As in HBase, waits until the region of {@code row} has a server. */
   @Override
   public HRegionLocation getRegionLocation(byte[] row, int replicaId, boolean reload)
       throws IOException {
     Unsupported.rejectIf(replicaId > 0, "region replicas");
     NavigableMap<byte[], HRegionLocation> cached = locationsByStartKey;
-    return (reload || cached == null ? loadLocations() : cached).floorEntry(row).getValue();
+    long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
+    HRegionLocation location =
+        (reload || cached == null ? loadLocations() : cached).floorEntry(row).getValue();
+    while (location.getServerName() == null) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new NoServerForRegionException(
+            "the range of table=%s row=%s is still unassigned after %s=%d"
+                .formatted(
+                    name,
+                    Bytes.toStringBinary(row),
+                    HConstants.HBASE_CLIENT_OPERATION_TIMEOUT,
+                    timeoutMillis));
+      }
+      // After an interrupt, loadLocations throws.
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      location = loadLocations().floorEntry(row).getValue();
+    }
+    return location;
   }
 
   @Override

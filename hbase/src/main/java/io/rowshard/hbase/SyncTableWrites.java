@@ -1,6 +1,5 @@
 package io.rowshard.hbase;
 
-import com.google.common.collect.Lists;
 import io.rowshard.protocol.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -41,16 +40,11 @@ final class SyncTableWrites implements JobWrites {
    */
   @Override
   public synchronized List<List<Mutation>> splitMutation(Mutation mutation) throws IOException {
-    if (!(mutation instanceof Delete) || mutation.size() <= MAX_DELETED_CELL_COUNT) {
+    if (!(mutation instanceof Delete delete)) {
       return List.of(expandMutation(mutation));
     }
-    Unsupported.rejectAttributes(mutation);
     List<List<Mutation>> parts = new ArrayList<>();
-    for (List<Cell> cells : Lists.partition(Mutations.getCells(mutation), MAX_DELETED_CELL_COUNT)) {
-      Delete part = new Delete(mutation.getRow());
-      for (Cell cell : cells) {
-        part.add(cell);
-      }
+    for (Delete part : Mutations.splitDelete(delete, MAX_DELETED_CELL_COUNT)) {
       parts.add(expandMutation(part));
     }
     return parts;

@@ -43,11 +43,11 @@ record TableContext(
           session.client(), startCall().checkAccess(scan.getFamilyMap().keySet()), scan);
     } catch (TableNotFoundException e) {
       new StartRowGuard(scan).recordFailure();
-      return FailedScanner.createScanner(e);
+      return FailedScanner.createScanner(scan, e);
     }
   }
 
   RowshardRegionLocator createRegionLocator() {
-    return new RowshardRegionLocator(name, session.client().admin());
+    return new RowshardRegionLocator(name, session.client().admin(), timeoutMillis);
   }
 }

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes the cells of raw scans in the order of the mapper of Import and CopyTable. */
 final class ImportWritesTest {
@@ -114,6 +116,38 @@ final class ImportWritesTest {
                 .addColumns(FAMILY, OTHER_QUALIFIER, 20));
 
     assertThat(runJob(IMPORTER, mutations)).containsExactly("revealed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {32_768, 40_000, 70_000})
+  void versionMarkersRevealTheCellsOfAWideRow(int columnCount) throws IOException {
+    Delete delete = new Delete(KEY);
+    for (int index = 0; index < columnCount; index++) {
+      delete.addColumn(FAMILY, toBytes(index), 20);
+    }
+
+    assertThat(runJob(IMPORTER, List.of(createPutOfTwoVersions(columnCount), delete)))
+        .hasSize(columnCount)
+        .containsOnly("revealed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40_000, 65_536})
+  void familyVersionMarkerRevealsTheCellsOfAWideRow(int columnCount) throws IOException {
+    Delete delete = new Delete(KEY).addFamilyVersion(FAMILY, 20);
+
+    assertThat(runJob(IMPORTER, List.of(createPutOfTwoVersions(columnCount), delete)))
+        .hasSize(columnCount)
+        .containsOnly("revealed");
+  }
+
+  private static Put createPutOfTwoVersions(int columnCount) {
+    Put put = new Put(KEY);
+    for (int index = 0; index < columnCount; index++) {
+      put.addColumn(FAMILY, toBytes(index), 20, DELETED_VALUE);
+      put.addColumn(FAMILY, toBytes(index), 10, toBytes("revealed"));
+    }
+    return put;
   }
 
   private static List<Mutation> createDeletedAndLiveRow() {

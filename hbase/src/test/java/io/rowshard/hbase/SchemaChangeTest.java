@@ -63,6 +63,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Schema changes that fail, are interrupted or run concurrently, and schemas after a restore. */
 final class SchemaChangeTest {
@@ -477,6 +478,27 @@ final class SchemaChangeTest {
     }
     assertThat(readRow(name).size()).isEqualTo(1);
     assertThat(readRow(name).getValue(FAMILY, KEY)).isEqualTo(Bytes.toBytes(2L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A schema of format version 2 has no column_prefixes",
+      withExceptions = AssertionError.class)
+  void bufferedRowDoesNotReachARestoredVersion2TableWithoutItsFamily() throws IOException {
+    TableName name = TableName.valueOf("buffered_version2");
+    schemas.createSchemaTable();
+    createVersion2Table(name, FAMILY);
+    client.admin().createSnapshot("old_schema", List.of("buffered_version2"));
+    admin.addColumnFamily(name, ColumnFamilyDescriptorBuilder.of(OTHER_FAMILY));
+    try (Connection lingering = openLingeringConnection();
+        BufferedMutator mutator =
+            lingering.getBufferedMutator(
+                new BufferedMutatorParams(name).listener((failure, source) -> {}))) {
+      mutator.mutate(createPut(OTHER_FAMILY));
+      client.admin().dropTable("buffered_version2");
+      client.admin().restoreSnapshot("old_schema", "buffered_version2", "buffered_version2");
+    }
+    assertThat(client.get("buffered_version2", KEY)).isEmpty();
   }
 
   @Test

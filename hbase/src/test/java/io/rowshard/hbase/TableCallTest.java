@@ -39,6 +39,7 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.RegionLocations;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.TableNotFoundException;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.AsyncBufferedMutator;
 import org.apache.hadoop.hbase.client.AsyncConnection;
@@ -555,6 +556,38 @@ final class TableCallTest {
     table.put(new Put(KEY).addColumn(FAMILY, new byte[1_100], 1, KEY));
 
     assertThat(table.exists(new Get(KEY))).isTrue();
+  }
+
+  /** Under a lock, JanusGraph removes a vertex only if it can read each of its index entries. */
+  @Test
+  @ExpectedToFail(
+      value = "A row key has at most 4 KiB",
+      withExceptions = IllegalArgumentException.class)
+  void graphStoresTheIndexEntryAndLockOfALongValue() throws IOException {
+    Table table = createGraphTable();
+    byte[] indexKey = new byte[6_000];
+    byte[] lockKey = Bytes.add(toBytes(indexKey.length), indexKey, QUALIFIER);
+
+    table.put(new Put(indexKey).addColumn(toBytes("g"), QUALIFIER, 1, KEY));
+    table.put(new Put(lockKey).addColumn(toBytes("h"), QUALIFIER, 1, KEY));
+
+    assertThat(table.exists(List.of(new Get(indexKey), new Get(lockKey)))).containsOnly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void scannerOfAMissingTableFailsOnlyItsReads(boolean hasMetrics) throws IOException {
+    TableName name = TableName.valueOf("missing");
+    Scan scan = new Scan().setScanMetricsEnabled(hasMetrics);
+
+    for (ResultScanner scanner :
+        List.of(
+            connection.getTable(name).getScanner(scan),
+            asyncConnection.getTable(name).getScanner(scan))) {
+      assertThat(scanner.getScanMetrics() != null).isEqualTo(hasMetrics);
+      assertThat(scanner.renewLease()).isFalse();
+      assertThatThrownBy(scanner::next).isInstanceOf(TableNotFoundException.class);
+    }
   }
 
   @Test
