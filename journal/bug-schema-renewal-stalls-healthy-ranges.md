@@ -11,3 +11,6 @@
 **Cost:** Renewals follow the load, so a busy server gets more of them. A client without a successful call, or whose last server has gone silent, can still wait.
 
 **Test:** `SchemaRenewalScenarioTest`.
+
+**Open:** If the last used server becomes unreachable while the client is idle, the next renewal waits 1.6 s for it. `Locator` has one fetch at a time, so a fix needs
+a second, concurrent request; that was not attempted. `renewalAfterAnIdlePeriodDoesNotWaitForTheLastUsedServer` is expected to fail.

@@ -11,6 +11,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The HBase adapter's calls wait for its schemas, which it reads as {@code listTables} does. */
 @ForEachSeed
@@ -40,6 +41,39 @@ final class SchemaRenewalScenarioTest {
       var renewal = client.getAdmin().listTables();
       scenario.simulation.runFor(Duration.ofMillis(500));
       assertThat(renewal).isCompleted();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A map request goes to a second server only after the first one's timeout",
+      withExceptions = AssertionError.class)
+  void renewalAfterAnIdlePeriodDoesNotWaitForTheLastUsedServer() {
+    var client = scenario.addClient("adapter", Duration.ofSeconds(30));
+    scenario.simulation.await(client.get(TABLE, KEY));
+    scenario.network.block(
+        scenario.simulation.findMachine("adapter"), scenario.getOwner().getMachine());
+    scenario.simulation.runFor(Duration.ofMillis(5_500));
+
+    var renewal = client.getAdmin().listTables();
+    scenario.simulation.runFor(Duration.ofMillis(500));
+
+    assertThat(renewal).isCompleted();
+  }
+
+  @Test
+  void renewalSkipsTheLastUsedServerAfterItsEviction() {
+    var client = scenario.addClient("adapter", Duration.ofSeconds(30));
+    scenario.simulation.await(client.get(TABLE, KEY));
+    Node owner = scenario.getOwner();
+    owner.getMachine().cutPower();
+    scenario.awaitOwnerOtherThan(owner);
+    scenario.simulation.await(client.getAdmin().listTables()); // This map has the eviction.
+
+    for (int round = 0; round < 50; round++) {
+      var renewal = client.getAdmin().listTables();
+      scenario.simulation.runFor(Duration.ofMillis(500));
+      assertThat(renewal).as("round=%d", round).isCompleted();
     }
   }
 

@@ -117,8 +117,11 @@ public final class ServerChannels {
     lastUsedChannel = channel;
   }
 
+  /** Returns null if that channel's server is not live in the map. */
   @Nullable RpcChannel getLastUsedChannel() {
-    return lastUsedChannel;
+    return lastUsedChannel != null && cache.getLiveServers().contains(lastUsedChannel.getAddress())
+        ? lastUsedChannel
+        : null;
   }
 
   /**
