@@ -93,6 +93,11 @@ public final class Server {
     return log != null && contact.getLiveness() == Liveness.RESPONSIVE;
   }
 
+  /** Returns whether the server is responsive, and reports no stall of its log, disk or flushes. */
+  public boolean canMakeProgress() {
+    return isResponsive() && !contact.isLogStalled();
+  }
+
   /**
    * Returns whether the server's latency is high or its replicas are late. The latter alone moves
    * no range, because every writer, the server included, already avoids them.

@@ -109,7 +109,9 @@ final class FileSweep {
           && log.record.getFileIdFloor() < retiredFiles.getRetainedFileIdsOrThrow(log.id)) {
         return PurgeWait.newBuilder()
             .setReason("server %s is finishing its earlier compactions".formatted(log.server))
-            .setProgressing(log.server.contact.getHeartbeat().getCompactionBacklogBytes() > 0)
+            .setProgressing(
+                log.server.canMakeProgress()
+                    && log.server.contact.getHeartbeat().getCompactionBacklogBytes() > 0)
             .build();
       }
     }

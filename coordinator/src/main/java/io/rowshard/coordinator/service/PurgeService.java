@@ -215,7 +215,7 @@ public final class PurgeService {
 
   private static boolean isOwnerPurging(Range range) {
     Server owner = range.getOwner().server;
-    return owner.isResponsive() && owner.contact.getHeartbeat().getPurging();
+    return owner.canMakeProgress() && owner.contact.getHeartbeat().getPurging();
   }
 
   /** Names the servers without which {@code wait} cannot end. */

@@ -101,6 +101,33 @@ final class AcceptedClockStepScenarioTest {
     assertLifetimeIsExact();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The next term cannot distinguish the outage from a part of the stored step",
+      withExceptions = AssertionError.class)
+  void stepRevertedWithoutACoordinatorDelaysNoExpiry() {
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    stepClocks(STEP.negated());
+    runUntilAge(LIFETIME.plus(MARGIN));
+    scenario.cluster.getCoordinators().forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(isRowVisible(TABLE)).isFalse();
+  }
+
+  /** The gap is shorter than the stored step, but still contains half of it. */
+  @Test
+  void partlyRevertedStepExpiresNothingEarlyAfterARestart() {
+    nodes.forEach(Node::kill);
+    stepClocks(STEP.dividedBy(2).negated());
+    nodes.forEach(Node::start);
+
+    runUntilAge(LIFETIME.minus(MARGIN));
+    assertThat(isRowVisible(TABLE)).isTrue();
+    ClientCore client = scenario.addClient("later-client", Scenario.DELIVERY_TIMEOUT);
+    assertThat(saveKeyedIncrement(client).isDuplicate()).isTrue();
+  }
+
   /** The total step exceeds 15 minutes, so the expiry time passes it at twice real time. */
   @Test
   void snapshotWithinThePauseRevivesNoCell() {

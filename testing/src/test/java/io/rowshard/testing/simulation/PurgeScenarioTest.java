@@ -18,6 +18,7 @@ import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -318,5 +319,29 @@ final class PurgeScenarioTest {
         .forEach(each -> ReplicaFiles.deleteReplicas(each.getMachine(), fileIds));
 
     assertFailure(this::purgeTable, ErrorCode.TIMEOUT, "1 of 1 ranges are not rewritten yet");
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void purgeTimesOutWhileAllServersAreStalled(long seed) {
+    start(seed);
+    deleteSecret();
+    List<SimulatedMachine> machines =
+        scenario.cluster.getServers().stream().map(Node::getMachine).toList();
+    for (SimulatedMachine source : machines) {
+      machines.stream()
+          .filter(target -> target != source)
+          .forEach(target -> scenario.network.block(source, target));
+    }
+
+    simulation.await(admin.startPurge(TABLE));
+    CompletableFuture<PurgeResult> purge = admin.finishPurge(TABLE, progress -> {});
+    simulation.runFor(Scenario.DELIVERY_TIMEOUT.multipliedBy(2));
+
+    assertThat(purge).isDone();
+    assertFailure(purge::join, ErrorCode.TIMEOUT, "1 of 1 ranges are not rewritten yet");
+    scenario.network.heal();
+    finishPurge();
+    assertThat(findSecrets()).isEmpty();
   }
 }
