@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -117,7 +116,7 @@ public final class ClientResources implements AutoCloseable {
     clients.stream()
         .map(client -> client.closeWithoutReport(Duration.ZERO))
         .toList()
-        .forEach(CompletableFuture::join);
+        .forEach(FutureWaits::join);
     clients.forEach(client -> FutureWaits.join(client.whenFailuresRecorded()));
     ioThreads.forEach(thread -> thread.runtime.close());
     callbackThreads.shutdown();

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,6 +147,27 @@ final class FlushReportTest {
 
     assertThat(keys).containsExactly("", "a");
     assertThat(listFailedKeys(client.flush())).containsExactly("", "a");
+  }
+
+  @Test
+  void flushInANestedListenerDoesNotConsumeTheFailuresOfTheOuterOne() {
+    List<CompletableFuture<Void>> flushes = new ArrayList<>();
+    AtomicInteger callCount = new AtomicInteger();
+    client =
+        test.connect(
+            test.configure()
+                .failureListener(
+                    failure -> {
+                      if (callCount.incrementAndGet() == 1) {
+                        writeRows("");
+                      }
+                      flushes.add(client.flush());
+                    }));
+    writeRows("");
+    test.simulation.runFor(ofSeconds(1));
+
+    assertThat(flushes).hasSize(2);
+    assertThat(listFailedKeys(flushes.get(1))).contains("");
   }
 
   @Test

@@ -29,7 +29,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -57,6 +59,7 @@ class RowshardClientTest {
   private final FakeCluster cluster = new FakeCluster();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private ClientConfig.Builder config;
+  private String serverAddress;
 
   @BeforeEach
   void startServer() throws IOException {
@@ -70,7 +73,8 @@ class RowshardClientTest {
           cluster.createTable("t", "b", "c");
           return address;
         });
-    config = ClientConfig.builder().bootstrapServers(address.toString()).linger(ofMillis(1));
+    serverAddress = address.toString();
+    config = ClientConfig.builder().bootstrapServers(serverAddress).linger(ofMillis(1));
   }
 
   @AfterEach
@@ -309,6 +313,34 @@ class RowshardClientTest {
     }
   }
 
+  @Test
+  void closingResourcesInTheCommonPoolRunsNoOtherTask() {
+    Set<Thread> closingThreads = ConcurrentHashMap.newKeySet();
+    runInCommonPool(
+        100,
+        () -> {
+          assertThat(closingThreads.add(Thread.currentThread())).isTrue();
+          try (ClientResources resources = ClientResources.create(1)) {
+            ClientConfig shared =
+                ClientConfig.builder().bootstrapServers(serverAddress).resources(resources).build();
+            var unused = RowshardClient.connect(shared).write(createIncrement("a"));
+          } finally {
+            closingThreads.remove(Thread.currentThread());
+          }
+        });
+  }
+
+  /** Starts the tasks from a worker, so that they are in its own queue. */
+  private static void runInCommonPool(int taskCount, Runnable task) {
+    CompletableFuture.supplyAsync(
+            () ->
+                IntStream.range(0, taskCount)
+                    .mapToObj(i -> CompletableFuture.runAsync(task))
+                    .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(CompletableFuture::allOf)
+        .join();
+  }
+
   /** There are more tasks than the common pool has spare threads. */
   @Test
   void flushInTheCommonPoolThrowsTheFailureOfItsOwnTask() throws IOException {
@@ -323,13 +355,7 @@ class RowshardClientTest {
             assertThat(listFailedMutations(client::flush)).contains(mutation);
           };
 
-      CompletableFuture.supplyAsync(
-              () ->
-                  IntStream.range(0, 600)
-                      .mapToObj(i -> CompletableFuture.runAsync(writeAndFlush))
-                      .toArray(CompletableFuture<?>[]::new))
-          .thenCompose(CompletableFuture::allOf)
-          .join();
+      runInCommonPool(600, writeAndFlush);
     }
   }
 

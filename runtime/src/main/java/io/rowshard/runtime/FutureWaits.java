@@ -2,6 +2,7 @@ package io.rowshard.runtime;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -38,16 +39,15 @@ public final class FutureWaits {
 
   /** Like {@link CompletableFuture#join()}. */
   public static <T> T join(CompletableFuture<T> future) {
-    boolean isInterrupted = false;
-    while (mayRunOtherTasks(future)) {
+    if (mayRunOtherTasks(future)) {
+      Waiter waiter = new Waiter(future, Long.MAX_VALUE);
       try {
-        new Waiter(future, Long.MAX_VALUE).awaitInPool();
+        waiter.awaitInPool();
       } catch (InterruptedException e) {
-        isInterrupted = true;
+        // A pool that is stopping may refuse every further managed wait.
+        Uninterruptibles.awaitUninterruptibly(waiter.completion);
+        Thread.currentThread().interrupt();
       }
-    }
-    if (isInterrupted) {
-      Thread.currentThread().interrupt();
     }
     return future.join();
   }

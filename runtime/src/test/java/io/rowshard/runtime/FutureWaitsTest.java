@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,29 @@ final class FutureWaitsTest {
           assertThat(FutureWaits.join(future)).isEqualTo("value");
           assertThat(Thread.interrupted()).isTrue();
         });
+  }
+
+  /** On JDK 25, each managed wait of a stopped pool throws at once. */
+  @Test
+  void interruptedJoinAddsOneDependent() throws InterruptedException {
+    BlockingQueue<Thread> workers = new LinkedBlockingQueue<>();
+    CompletableFuture<String> result =
+        CompletableFuture.supplyAsync(
+            () -> {
+              workers.add(Thread.currentThread());
+              pool.shutdownNow();
+              Thread.currentThread().interrupt();
+              return FutureWaits.join(future);
+            },
+            pool);
+    Thread worker = workers.take();
+    while (future.getNumberOfDependents() == 0 || worker.getState() == Thread.State.RUNNABLE) {
+      MILLISECONDS.sleep(1);
+    }
+
+    assertThat(future.getNumberOfDependents()).isEqualTo(1);
+    future.complete("value");
+    assertThat(result.join()).isEqualTo("value");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -106,7 +107,7 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
     boolean isExport = hasMetadata(fields);
     if (isExport
         ? !RecordMetadata.isField(record.get(record.size() - 1))
-        : record.stream().noneMatch(value -> value.endsWith(fields.get(keyIndex)))) {
+        : record.stream().noneMatch(this::endsWithKeyColumn)) {
       return false;
     }
     List<String> names = Lists.transform(record, BYTE_ORDER_MARK::trimLeadingFrom);
@@ -115,6 +116,9 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
     }
     if (isExport) {
       return RecordMetadata.isField(fields.get(fields.size() - 1));
+    }
+    if (sharesNamesInAnyCase(names)) {
+      return true;
     }
     Set<String> sharedNames = new HashSet<>(names);
     sharedNames.retainAll(new HashSet<>(fields));
@@ -131,6 +135,26 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
         || (nameIndex == keyIndex && !names.get(0).equals(record.get(0)));
   }
 
+  private boolean endsWithKeyColumn(String value) {
+    String name = fields.get(keyIndex);
+    return value.regionMatches(
+        /* ignoreCase= */ true, value.length() - name.length(), name, 0, name.length());
+  }
+
+  /** Returns whether a record has the key column's name and another one, but is no repetition. */
+  private boolean sharesNamesInAnyCase(List<String> record) {
+    Set<String> sharedNames = new HashSet<>(Lists.transform(record, CsvHeader::foldCase));
+    sharedNames.retainAll(new HashSet<>(Lists.transform(fields, CsvHeader::foldCase)));
+    sharedNames.remove("");
+    return sharedNames.size() > 1
+        && sharedNames.contains(foldCase(fields.get(keyIndex)))
+        && hasNewName(record);
+  }
+
+  private static String foldCase(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+
   /** Returns whether {@code record} may be a different header, or text with the same key field. */
   boolean isAmbiguous(List<String> record) {
     return keyIndex >= 0
@@ -138,8 +162,12 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
         && record.get(keyIndex).equals(fields.get(keyIndex))
         && !fields.get(keyIndex).isEmpty()
         && !hasMetadata(fields)
-        && IntStream.range(0, record.size()).anyMatch(i -> isNewName(record.get(i), i))
+        && hasNewName(record)
         && !containsNumber(record);
+  }
+
+  private boolean hasNewName(List<String> record) {
+    return IntStream.range(0, record.size()).anyMatch(i -> isNewName(record.get(i), i));
   }
 
   private boolean isNewName(String value, int index) {

@@ -29,6 +29,7 @@ final class FileSchema {
   private final SetMultimap<Layout, String> assumedColumns = HashMultimap.create();
 
   private boolean isComplete;
+  private RecordMetadata lastMetadata = new RecordMetadata();
 
   FileSchema(RowDecoder decoder) {
     this.decoder = decoder;
@@ -73,6 +74,10 @@ final class FileSchema {
 
   /** Returns the metadata field {@code text} of a rejected record, so that it needs no flags. */
   String completeRejectedMetadata(String text) {
+    if (text.equals(RecordMetadata.TRUNCATED_PROPERTY)) {
+      // Only the last record can be truncated, and it has the layout of the one before it.
+      text = lastMetadata.copyLayout().mergeInto(text);
+    }
     RecordMetadata added = decoder.describeFlags();
     if (RecordMetadata.hasProperty(text, "value-encoding")) {
       added.counters.clear(); // As in CellFormat.applyMetadata.
@@ -84,6 +89,7 @@ final class FileSchema {
 
   private void addMetadata(RecordMetadata metadata) {
     if (!metadata.isEmpty()) {
+      lastMetadata = metadata;
       countersByLayout
           .computeIfAbsent(decoder.getLayout(metadata), unused -> new LinkedHashSet<>())
           .addAll(metadata.counters);

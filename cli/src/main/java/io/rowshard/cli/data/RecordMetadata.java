@@ -80,6 +80,16 @@ final class RecordMetadata {
     valueEncoding = omitDefault(cells.valueEncoding);
   }
 
+  /** Returns the properties that all records of one export share. */
+  RecordMetadata copyLayout() {
+    RecordMetadata layout = new RecordMetadata();
+    layout.keyColumn = keyColumn;
+    layout.keyEncoding = keyEncoding;
+    layout.columnEncoding = columnEncoding;
+    layout.valueEncoding = valueEncoding;
+    return layout;
+  }
+
   private static @Nullable ByteEncoding omitDefault(ByteEncoding encoding) {
     return encoding == ByteEncoding.TEXT ? null : encoding;
   }

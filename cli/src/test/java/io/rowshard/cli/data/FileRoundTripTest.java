@@ -141,7 +141,9 @@ final class FileRoundTripTest {
         "key,speed,fuel\na,1,2\nweight,key,speed\n3,b,4",
         "key,fuel\na,1\n\ufeffkey,speed\nb,3",
         "key,fuel,speed\na,1,2\nspeed,key,fuel\n3,b,4",
-        "key,fuel\na,1\nkey,speed\nb,3"
+        "key,fuel\na,1\nkey,speed\nb,3",
+        "key,debit,credit\na,1,2\nKey,credit,debit\nb,3,4",
+        "key,debit,credit\na,1,2\n\ufeffKEY,CREDIT,DEBIT\nb,3,4"
       })
   void differentSecondHeaderStopsTheImport(String csv) {
     assertThatIOException()

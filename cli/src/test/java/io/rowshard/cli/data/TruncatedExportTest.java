@@ -50,6 +50,16 @@ final class TruncatedExportTest {
   }
 
   @Test
+  void correctedRejectionKeepsTheEncodingsOfThePreviousRecord() throws IOException {
+    String metadataText = "key-encoding=hex&column-encoding=hex&value-encoding=base64";
+    String csv = "key,6e,_rowshard\r\n61,AAAA,%s&timestamp=1\r\n62,AA".formatted(metadataText);
+
+    String corrected = formatLastRejection(csv).replaceAll(",AA,truncated=true&?", ",AAAA,");
+
+    assertThat(parseRecords(corrected).get(0).metadata().format()).isEqualTo(metadataText);
+  }
+
+  @Test
   void rejectionOfATerminatedRecordIsNotMarked() throws IOException {
     assertThat(parseRecords(formatLastRejection(truncateExport("b,123") + "\r\n"))).hasSize(1);
   }

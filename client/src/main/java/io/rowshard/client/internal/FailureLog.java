@@ -8,6 +8,8 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.FlushReports.Batch;
 import io.rowshard.client.internal.FlushReports.Writer;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
@@ -26,16 +28,18 @@ public final class FailureLog {
       CompletableFuture.completedFuture(null);
 
   /**
-   * A listener may run within a write of the application. It is a separate writer, so that its
-   * flush does not end the application's batch.
+   * A listener may run within a write of the application or of another listener call. It is a
+   * separate writer, so that its flush does not end the caller's batch.
    */
   private static final class ThreadState {
-    final Writer applicationWriter = new Writer();
-    final Writer listenerWriter = new Writer();
+    private final List<Writer> writersByDepth = new ArrayList<>();
     int listenerDepth;
 
     Writer getWriter() {
-      return listenerDepth > 0 ? listenerWriter : applicationWriter;
+      while (writersByDepth.size() <= listenerDepth) {
+        writersByDepth.add(new Writer());
+      }
+      return writersByDepth.get(listenerDepth);
     }
   }
 
