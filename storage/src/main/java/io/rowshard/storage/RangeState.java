@@ -1,6 +1,7 @@
 package io.rowshard.storage;
 
 import com.google.common.collect.ImmutableList;
+import io.rowshard.protocol.ByteStrings;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.TableInfo;
@@ -30,6 +31,8 @@ final class RangeState {
   final RangeClock clock;
   final TaskScope tasks;
   final long rangeId;
+
+  /** Both bounds share their arrays with the range's record, and must not be modified. */
   final byte[] startKey;
 
   /** Empty means unbounded. */
@@ -70,8 +73,8 @@ final class RangeState {
     rangeId = range.getRangeId();
     isMerged = range.getMerged();
     isInSnapshot = table.get().getSnapshotId() != 0;
-    startKey = range.getStartKey().toByteArray();
-    endKey = range.getEndKey().toByteArray();
+    startKey = ByteStrings.getSharedArray(range.getStartKey());
+    endKey = ByteStrings.getSharedArray(range.getEndKey());
     tasks = new TaskScope(rangeId, () -> getMemtables().forEach(Memtable::release));
     active = new Memtable(engine.chunks());
     clock = new RangeClock(engine.clock(), table);

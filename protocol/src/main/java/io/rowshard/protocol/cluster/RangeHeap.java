@@ -13,7 +13,11 @@ public final class RangeHeap {
   /** An open run has a summary, a footer and a garbage estimate of about 2 KiB. */
   public static final long BYTES_PER_RUN = 4 << 10;
 
-  /** The copies of a range's bounds, and of a packed manifest or its file IDs. */
+  /**
+   * The copies of a packed manifest or its file IDs. An owner holds a range's bounds once; the
+   * other two are for the start keys of all ranges in its {@link ClusterMap}, and for assignments
+   * in transit.
+   */
   private static final int COPY_COUNT = 3;
 
   private RangeHeap() {}
