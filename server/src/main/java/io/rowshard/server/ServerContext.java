@@ -5,6 +5,7 @@ import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.server.admission.Admission;
+import io.rowshard.server.backup.TransferLimiter;
 import io.rowshard.server.cluster.CoordinatorClient;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.cluster.ServerClock;
@@ -29,6 +30,7 @@ public record ServerContext(
     IdentityFile identity,
     LongSupplier certificateExpiryMillis,
     Admission admission,
+    TransferLimiter transferLimiter,
     ServerMetrics metrics,
     LoadMonitor loadMonitor) {
 

@@ -16,6 +16,7 @@ import io.rowshard.runtime.Network;
 import io.rowshard.segment.Segments;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.MemoryBudget;
+import io.rowshard.server.backup.TransferLimiter;
 import io.rowshard.server.cluster.CoordinatorClient;
 import io.rowshard.server.cluster.HeartbeatSender;
 import io.rowshard.server.cluster.IdentityFile;
@@ -90,6 +91,7 @@ public final class StorageServer {
             identity,
             () -> network.getCertificateExpiryMillis().orElse(Long.MAX_VALUE),
             new Admission(loop, budget, config.timeSliceNanos()),
+            new TransferLimiter(budget.responses()),
             new ServerMetrics(registry),
             new LoadMonitor(registry, map, incarnation));
     MapService mapService =

@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One incarnation of a program: its event loop, and its views of the network and the disk. After it
@@ -36,6 +37,8 @@ public final class SimulatedProcess implements EventLoop {
   private boolean isAlive = true;
   private boolean isPaused;
   private boolean isInBackgroundTask;
+  private @Nullable Pool hungPool;
+  private int hungTaskCount;
 
   SimulatedProcess(SimulatedMachine machine, SplittableRandom random) {
     Simulation simulation = machine.simulation;
@@ -104,6 +107,15 @@ public final class SimulatedProcess implements EventLoop {
     steps.scheduleWakeUp();
   }
 
+  /** Until the next call, no task that is submitted to {@code pool} will ever complete. */
+  public void setHungPool(@Nullable Pool pool) {
+    hungPool = pool;
+  }
+
+  public int getHungTaskCount() {
+    return hungTaskCount;
+  }
+
   @Override
   public long getMonotonicNanos() {
     return monotonicOriginNanos + getNowNanos();
@@ -142,6 +154,10 @@ public final class SimulatedProcess implements EventLoop {
   public <T> CompletableFuture<T> submit(Pool pool, Callable<T> task) {
     checkOnLoop();
     CompletableFuture<T> future = new CompletableFuture<>();
+    if (pool == hungPool) {
+      hungTaskCount++;
+      return future;
+    }
     long delayNanos = drawQueueDelayNanos(pool) + machine.getDisk().drawStallNanos();
     simulation.scheduleAt(
         getNowNanos() + delayNanos, null, () -> runOffLoop(() -> runBackgroundTask(task, future)));

@@ -42,11 +42,12 @@ public final class BackupService {
   private final Map<Long, RunDownload> downloadsByToken = new LinkedHashMap<>();
   private final TransferLimiter limiter;
 
-  public BackupService(EventLoop loop, RunFiles files, Admission admission) {
+  public BackupService(
+      EventLoop loop, RunFiles files, Admission admission, TransferLimiter limiter) {
     this.admission = admission;
     this.loop = loop;
     this.files = files;
-    limiter = new TransferLimiter(admission.getBudget().responses());
+    this.limiter = limiter;
   }
 
   public void handleUpload(UploadPartRequest request, Responder<Empty> responder) {

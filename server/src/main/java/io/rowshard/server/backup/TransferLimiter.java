@@ -10,8 +10,10 @@ import io.rowshard.server.admission.MemoryPool;
  * Admits as many transfers of backups and restores as there is memory for their parts. One download
  * cannot be divided, so it uses the heap that the pools leave free. Further parts reserve response
  * memory: at most a third, because they hold it for minutes, and reads wait once half is in use.
+ *
+ * <p>A process has one limiter, because an upload to a hung location outlives the server's log.
  */
-final class TransferLimiter {
+public final class TransferLimiter {
   private static final long UNRESERVED_BYTES =
       RunDownload.computeHeapBytes(RunParts.MAX_PART_BYTES);
 
@@ -19,7 +21,7 @@ final class TransferLimiter {
   private int transferCount;
   private long usedBytes;
 
-  TransferLimiter(MemoryPool responses) {
+  public TransferLimiter(MemoryPool responses) {
     this.responses = responses;
   }
 

@@ -54,7 +54,10 @@ final class BackupServiceTest {
     MemoryBudget budget = MemoryBudget.divide(memoryMebibytes << 20);
     BackupService service =
         new BackupService(
-            server, createStalledFiles(), new Admission(server, budget, MILLISECONDS.toNanos(4)));
+            server,
+            createStalledFiles(),
+            new Admission(server, budget, MILLISECONDS.toNanos(4)),
+            new TransferLimiter(budget.responses()));
     RpcServer rpc = new RpcServer(server.getNetwork(), 16 << 20);
     rpc.register(Methods.DOWNLOAD_RUNS, service::handleDownload);
     rpc.listen(address, Limits.MAX_FRAME_BYTES);

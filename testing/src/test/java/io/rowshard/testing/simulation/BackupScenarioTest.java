@@ -1,6 +1,7 @@
 package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +32,7 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
@@ -56,6 +58,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups of a table of counters with idempotency keys, and their restores in other clusters. */
 @ForEachSeed
@@ -403,6 +406,58 @@ class BackupScenarioTest {
     awaitJob(createRestoreJob("first", "2"));
 
     verifyTable(TABLE + "2");
+  }
+
+  @Test
+  void hungUploadsCountAgainstTheLimitAfterAnEviction() {
+    createSource(4, 4);
+    List<SimulatedProcess> processes = hangUploads();
+    Node server = scenario.getOwner();
+    SimulatedProcess process = processes.get(scenario.cluster.getServers().indexOf(server));
+    assertThat(process.getHungTaskCount()).isEqualTo(TransferJob.MAX_TRANSFERS_PER_SERVER);
+    process.pause();
+    scenario.awaitOwnerOtherThan(server);
+    process.resume();
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(scenario.cluster.isReady(server)).isTrue();
+
+    hangUploads();
+
+    assertThat(process.getHungTaskCount()).isEqualTo(TransferJob.MAX_TRANSFERS_PER_SERVER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A blocked upload cannot be cancelled, and keeps its thread and its memory",
+      withExceptions = AssertionError.class)
+  void hungLocationBlocksNoBackupToAnother(@TempDir Path otherDirectory) {
+    createSource(4, 4);
+    hangUploads().forEach(process -> process.setHungPool(null));
+    directory = otherDirectory;
+
+    assertThat(tryBackup()).isTrue();
+  }
+
+  /** Fills each server's transfer limit with uploads that never end, and returns the processes. */
+  private List<SimulatedProcess> hangUploads() {
+    List<SimulatedProcess> processes =
+        scenario.cluster.getServers().stream()
+            .map(server -> requireNonNull(server.getMachine().findProcess()))
+            .toList();
+    processes.forEach(process -> process.setHungPool(Pool.BACKUP));
+    for (int index = 0;
+        index < TransferJob.MAX_TRANSFERS_PER_SERVER / TRANSFERS_PER_SERVER;
+        index++) {
+      assertThat(tryBackup()).isFalse();
+    }
+    return processes;
+  }
+
+  private boolean tryBackup() {
+    return scenario.simulation.await(
+        createBackupJob("first")
+            .start(TRANSFERS_PER_SERVER, Duration.ofSeconds(5), (completed, total) -> {})
+            .handle((summary, failure) -> failure == null));
   }
 
   @Test
