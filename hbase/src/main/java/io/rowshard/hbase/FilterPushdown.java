@@ -43,7 +43,8 @@ record FilterPushdown(
     boolean acceptsEveryRow) {
   private static final FilterPushdown NO_FILTER = createForRows(KeyRanges.ALL, true);
 
-  static FilterPushdown analyzeFilter(@Nullable Filter filter) throws IOException {
+  static FilterPushdown analyzeFilter(@Nullable Filter filter, boolean readsOneFamily)
+      throws IOException {
     if (filter == null) {
       return NO_FILTER;
     }
@@ -80,6 +81,14 @@ record FilterPushdown(
           && page.getLimit() > 0) {
         columnLimit = (int) Math.min(Integer.MAX_VALUE, (long) page.getOffset() + page.getLimit());
         acceptsEveryRow &= page.getOffset() == 0;
+      } else if (conjunct instanceof ColumnPaginationFilter page
+          && page.getLimit() > 0
+          && readsOneFamily) {
+        // The column offset applies only until the first accepted cell, in whichever family.
+        qualifiers =
+            qualifiers.subRangeSet(
+                KeyRanges.createRange(page.getColumnOffset(), true, null, false));
+        columnLimit = page.getLimit();
       } else {
         needsAllCells = true;
       }

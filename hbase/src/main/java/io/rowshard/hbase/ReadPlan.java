@@ -88,7 +88,7 @@ final class ReadPlan {
     Collection<byte[]> families = findFamilies(scan, schema.descriptor());
     Unsupported.rejectOptions(scan);
     Versions.checkRead(scan, families, schema);
-    pushdown = FilterPushdown.analyzeFilter(scan.getFilter());
+    pushdown = FilterPushdown.analyzeFilter(scan.getFilter(), scan.numFamilies() == 1);
     evaluator = new RowEvaluator(scan);
     timeRange = scan.getTimeRange();
     timeRangesByFamily.putAll(scan.getColumnFamilyTimeRange());

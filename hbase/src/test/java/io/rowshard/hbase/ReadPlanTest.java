@@ -11,6 +11,8 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.filter.ColumnPaginationFilter;
 import org.apache.hadoop.hbase.filter.ColumnPrefixFilter;
+import org.apache.hadoop.hbase.filter.ColumnRangeFilter;
+import org.apache.hadoop.hbase.filter.FilterList;
 import org.apache.hadoop.hbase.filter.FirstKeyOnlyFilter;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,18 @@ final class ReadPlanTest {
   @Test
   void serversLimitTheColumnsOfANamedFamily() throws IOException {
     assertColumnLimits(new Scan().addFamily(FAMILY));
+  }
+
+  /** JanusGraph sends this filter for each query with a limit. */
+  @Test
+  void serversLimitTheColumnsAfterAColumnOffset() throws IOException {
+    byte[] start = Bytes.toBytes("b");
+    var filter =
+        new FilterList(
+            new ColumnRangeFilter(start, true, Bytes.toBytes("c"), false),
+            new ColumnPaginationFilter(3, start));
+
+    assertThat(getColumnLimit(new Scan().addFamily(FAMILY).setFilter(filter))).isEqualTo(3);
   }
 
   @Test

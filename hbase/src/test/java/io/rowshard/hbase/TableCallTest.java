@@ -18,6 +18,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -644,6 +645,13 @@ final class TableCallTest {
     assertColumnsOfTwoRows(table, new Scan().setFilter(new FirstKeyOnlyFilter()), "f:0");
     assertColumnsOfTwoRows(
         table, new Scan().setFilter(new ColumnPaginationFilter(2, 1)), "f:1", "f:2");
+    var lastColumnOffset = new ColumnPaginationFilter(2, toBytes(columnCount - 1));
+    String lastColumn = "f:" + (columnCount - 1);
+    assertColumnsOfTwoRows(table, new Scan().setFilter(lastColumnOffset), lastColumn, "f1:0");
+    assertColumnsOfTwoRows(
+        table, new Scan().addFamily(FAMILY).setFilter(lastColumnOffset), lastColumn);
+    var longOffset = new ColumnPaginationFilter(2, Arrays.copyOf(toBytes(1), 2_000));
+    assertColumnsOfTwoRows(table, new Scan().addFamily(FAMILY).setFilter(longOffset), "f:2", "f:3");
     assertColumnsOfTwoRows(
         table,
         new Scan().setMaxResultsPerColumnFamily(2).setReversed(true),
