@@ -43,7 +43,10 @@ final class FilterCondition {
         columns.size() != 1, "checkAndMutate with a filter of " + columns.size() + " columns");
     column = columns.get(0).get();
     isFamilyDeleted = schema.isDeletionPending(tests.get(0).getFamily());
-    comparison = tests.size() == 1 ? toComparison(tests.get(0), column) : null;
+    comparison =
+        Filters.getConjuncts(filter).equals(List.of(tests.get(0)))
+            ? toComparison(tests.get(0), column)
+            : null;
     scan = new Scan().setFilter(Filters.copyFilter(filter));
     Versions.checkRead(scan, List.of(tests.get(0).getFamily()), schema);
   }
@@ -69,7 +72,8 @@ final class FilterCondition {
   }
 
   private static @Nullable Condition toComparison(SingleColumnValueFilter test, byte[] column) {
-    if (test.getComparator().getClass() != BinaryComparator.class) {
+    if (test.getComparator().getClass() != BinaryComparator.class
+        || test.getComparator().getValue() == null) {
       return null;
     }
     byte[] operand = test.getComparator().getValue().clone();

@@ -57,6 +57,26 @@ final class FilterConditionTest {
   }
 
   @Test
+  void comparisonThatTheFilterDoesNotNeedIsNoCondition() throws IOException {
+    Filter filter =
+        new FilterList(
+            FilterList.Operator.MUST_PASS_ONE,
+            new FilterList(),
+            createComparison(CompareOperator.EQUAL, 9));
+
+    assertThat(evaluateCounter(filter, 5).getValue()).isEqualTo(toBytes(5L));
+  }
+
+  @Test
+  void nullOperandIsAccepted() throws IOException {
+    Filter filter =
+        new SingleColumnValueFilter(
+            toBytes("f"), toBytes("q"), CompareOperator.NOT_EQUAL, (byte[]) null);
+
+    assertThat(evaluateCounter(filter, 5).getValue()).isEqualTo(toBytes(5L));
+  }
+
+  @Test
   void listIsNotReplacedByOneOfItsComparisons() throws IOException {
     Condition condition = evaluateCounter(createInterval(), 5);
 
