@@ -148,7 +148,9 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
     sharedNames.remove("");
     return sharedNames.size() > 1
         && sharedNames.contains(foldCase(fields.get(keyIndex)))
-        && hasNewName(record);
+        && hasNewName(record)
+        && !containsNumber(
+            record.stream().filter(value -> !sharedNames.contains(foldCase(value))).toList());
   }
 
   private static String foldCase(String name) {

@@ -166,6 +166,7 @@ final class FileRoundTripTest {
   void recordsMayContainNamesOfTheHeader() throws IOException {
     assertThat(readRows(openCsv("key,name,type\nkey,a,b\nid,key,text"))).hasSize(2);
     assertThat(readRows(openCsv("key,kind,name\n1,key,door"))).hasSize(1);
+    assertThat(readRows(openCsv("key,name,type\n2,Name,Key"))).hasSize(1);
   }
 
   @ParameterizedTest
