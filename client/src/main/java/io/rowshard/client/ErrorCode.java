@@ -4,7 +4,9 @@ package io.rowshard.client;
 public enum ErrorCode {
   /** No outcome arrived within {@code deliveryTimeout} or the timeout given to {@code close}. */
   TIMEOUT,
-  /** The buffer, or the stalled ranges' share of it, was full. */
+  /**
+   * The buffer, or the stalled ranges' share of it, was full, or too many calls were outstanding.
+   */
   BUFFER_FULL,
   /** The client was closed. */
   CLIENT_CLOSED,

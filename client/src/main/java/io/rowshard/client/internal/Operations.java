@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Admits work from any thread to the loop until the client closes, and tracks its operations. */
 public final class Operations {
-  private static final int MAX_OUTSTANDING_COUNT = 1 << 16;
+  /** Above this count of calls, a server with a long queue gets no further reads. */
+  private static final int SOFT_CALL_LIMIT = 1 << 16;
+
+  private static final int HARD_CALL_LIMIT = SOFT_CALL_LIMIT + (1 << 14);
+
+  /** Higher, so that other calls cannot cause the refusal of a flush. */
+  private static final int FLUSH_CALL_LIMIT = 2 * SOFT_CALL_LIMIT;
 
   /** A task from its admission to its outcome. */
   private final class Call<T> implements Runnable {
@@ -153,18 +159,23 @@ public final class Operations {
   }
 
   private synchronized <T> CompletableFuture<T> admitCall(Call<T> call) {
+    int callLimit = call.survivesRestart ? FLUSH_CALL_LIMIT : HARD_CALL_LIMIT;
     if (isClosed) {
       call.result.completeExceptionally(createClosedException());
-    } else if (calls.size() >= MAX_OUTSTANDING_COUNT) {
+    } else if (calls.size() >= callLimit) {
       call.result.completeExceptionally(
           new RowshardException(
-              ErrorCode.BUFFER_FULL,
-              MAX_OUTSTANDING_COUNT + " asynchronous calls are outstanding"));
+              ErrorCode.BUFFER_FULL, calls.size() + " asynchronous calls are outstanding"));
     } else {
       context.loop().execute(call);
       calls.add(call);
     }
     return call.result;
+  }
+
+  /** Returns whether more calls than the soft limit are outstanding. Thread-safe. */
+  public synchronized boolean exceedsSoftLimit() {
+    return calls.size() > SOFT_CALL_LIMIT;
   }
 
   private synchronized void removeCall(Call<?> call) {

@@ -43,7 +43,7 @@ final class RangeCaller {
     this.context = context;
     this.cluster = cluster;
     this.operations = operations;
-    windows = new ReadWindows(context, monitor);
+    windows = new ReadWindows(context, monitor, operations);
   }
 
   /** Starts an operation on the range that holds {@code key}. */

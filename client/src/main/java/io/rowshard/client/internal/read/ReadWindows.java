@@ -3,8 +3,10 @@ package io.rowshard.client.internal.read;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.Operation;
+import io.rowshard.client.internal.Operations;
 import io.rowshard.client.internal.RetrySchedule;
 import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.health.MonitoredServer;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class ReadWindows {
   static final int MAX_IN_FLIGHT_COUNT = 64;
 
+  /** The reads that one server may have while {@link Operations#exceedsSoftLimit} holds. */
+  private static final int RESERVED_READ_COUNT = 1024;
+
   /**
    * Where a request goes.
    *
@@ -58,21 +63,36 @@ final class ReadWindows {
 
   private final ClientContext context;
   private final HealthMonitor monitor;
+  private final Operations operations;
 
   /** Not iterated. The null key stands for the owner of unassigned ranges. */
   private final Map<@Nullable Address, Window> windows = new HashMap<>();
 
-  ReadWindows(ClientContext context, HealthMonitor monitor) {
+  ReadWindows(ClientContext context, HealthMonitor monitor, Operations operations) {
     this.context = context;
     this.monitor = monitor;
+    this.operations = operations;
   }
 
-  /** Runs {@code send} when the window has capacity, unless the attempt has ended by then. */
+  /**
+   * Runs {@code send} when the window has capacity, unless the attempt has ended by then. Fails
+   * {@code operation} instead if it would take the capacity that the client keeps for other
+   * servers.
+   */
   void submit(
       Destination destination,
       Operation<?> operation,
       Function<RpcChannel, CompletableFuture<?>> send) {
     Window window = getWindow(destination.owner);
+    if (!destination.isContinuation
+        && window.attemptCount >= RESERVED_READ_COUNT
+        && operations.exceedsSoftLimit()) {
+      operation.fail(
+          ErrorCode.BUFFER_FULL,
+          "too many calls are outstanding, and read_count=%d wait for server=%s"
+              .formatted(window.attemptCount, window.server));
+      return;
+    }
     RangeReads range = window.rangesById.computeIfAbsent(destination.rangeId, RangeReads::new);
     window.startAttempt(operation, range);
     if (destination.isContinuation && window.server.acceptsRequests()) {
