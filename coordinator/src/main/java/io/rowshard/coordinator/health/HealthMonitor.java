@@ -88,6 +88,7 @@ public final class HealthMonitor {
         contact.lastReturnNanos,
         MILLISECONDS.toNanos(contact.heartbeat.getLogStallMillis()),
         contact.heartbeat.getReplicas().getBlockedByOtherRacks(),
+        contact.heartbeat.getReplicas().getDiskHung(),
         contact.peakLatencyMillis,
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),

@@ -37,6 +37,8 @@ final class HealthPolicyTest {
     STALLED,
     /** Stalled, because no server in another rack works for it. */
     BLOCKED,
+    /** Stalled, because its own disk hangs. */
+    HUNG,
     SLOW,
     /** Slow, and releases no range. */
     STUCK,
@@ -99,9 +101,11 @@ final class HealthPolicyTest {
           coordinator loses all racks     | 12/3 | 5 PARTITIONED 0-11, 40 NONE 0-11 | none
           two racks cannot use each other |  8/2 | 5 BLOCKED 0-7, 6 NONE 0-3       | 5.0 UNUSABLE_RACK 4 5 6 7
           half of a rack is blocked       |  8/2 | 5 BLOCKED 0-1, 6 NONE 0-1       | none
-          one blocked, other rack stalled | 4+1 | 5 BLOCKED 0, 5 STALLED 1, 5 STALLED 4, 12 NONE 0-1 | 6.5 UNUSABLE_RACK 4
-          one blocked, brief other stall  | 4+1 | 5 BLOCKED 0, 5 STALLED 1, 5 STALLED 4, 6 NONE 4, 6 NONE 1, 6.25 NONE 0 | none
-          one blocked, other rack in part | 6+2 | 5 BLOCKED 0, 5 STALLED 1, 5 STALLED 7, 12 NONE 0-7 | none
+          one blocked, other rack stalled | 4+1 | 5 BLOCKED 0, 5 STALLED 1, 5 HUNG 4, 12 NONE 0-1 | 6.5 UNUSABLE_RACK 4
+          one blocked, brief other stall  | 4+1 | 5 BLOCKED 0, 5 STALLED 1, 5 HUNG 4, 6 NONE 4, 6 NONE 1, 6.25 NONE 0 | none
+          one blocked, other rack in part | 6+2 | 5 BLOCKED 0, 5 STALLED 1, 5 HUNG 7, 12 NONE 0-7 | none
+          one blocked, other rack waits   | 3+1 | 5 BLOCKED 0, 5 HUNG 1, 5 STALLED 3, 12 NONE 0-3 | none
+          one blocked, its own rack hangs | 3+3 | 5 BLOCKED 0, 5 HUNG 1-2, 5 STALLED 3-5, 15 BLOCKED 3-5, 16 NONE 3-5 | 15.0 UNUSABLE_RACK 0 1 2
           one of three racks is blocked   | 12/3 | 5 BLOCKED 0-3, 9 NONE 0-3       | none
           largest of three racks is blocked | 4+2+2 | 5 BLOCKED 0-3, 9 NONE 0-3    | none
           third rack is already evicted   | 4+2+2 | 5 DEAD 6-7, 20 BLOCKED 0-3, 21 NONE 0-3 | 5.0 CRASH 6 7, 20.0 UNUSABLE_RACK 4 5
@@ -225,7 +229,10 @@ final class HealthPolicyTest {
       boolean sendsHeartbeats =
           !List.of(Symptom.DEAD, Symptom.PAUSED, Symptom.PARTITIONED).contains(symptom);
       if (sendsHeartbeats) {
-        latencyMillis = symptom == Symptom.NONE || symptom == Symptom.STALLED ? 10 : 2000;
+        latencyMillis =
+            symptom == Symptom.NONE || symptom == Symptom.STALLED || symptom == Symptom.HUNG
+                ? 10
+                : 2000;
       }
       return new Observation(
           id,
@@ -235,8 +242,11 @@ final class HealthPolicyTest {
           MILLISECONDS.toNanos(sendsHeartbeats ? nowMillis : Math.max(0, sinceMillis - 1)),
           MILLISECONDS.toNanos(returnMillis),
           MILLISECONDS.toNanos(
-              symptom == Symptom.STALLED || symptom == Symptom.BLOCKED ? ageMillis : 0),
+              List.of(Symptom.STALLED, Symptom.BLOCKED, Symptom.HUNG).contains(symptom)
+                  ? ageMillis
+                  : 0),
           symptom == Symptom.BLOCKED,
+          symptom == Symptom.HUNG,
           latencyMillis,
           symptom == Symptom.BUSY ? 50_000 : 1000,
           rangeCount,
