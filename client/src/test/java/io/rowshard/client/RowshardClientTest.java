@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -310,6 +311,21 @@ class RowshardClientTest {
       assertThat(threads.submit(() -> listFailedMutations(barrier)).get()).isEmpty();
       assertThat(listFailedMutations(barrier)).containsExactly(mutation);
       assertThat(listFailedMutations(barrier)).isEmpty();
+    }
+  }
+
+  @Test
+  void waitForTheClientsFutureInTheCommonPoolRunsNoOtherTask() {
+    Set<Thread> waitingThreads = ConcurrentHashMap.newKeySet();
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      runInCommonPool(
+          600,
+          () -> {
+            assertThat(waitingThreads.add(Thread.currentThread())).isTrue();
+            client.write(createIncrement("a")).join();
+            assertThat(Futures.getUnchecked(client.getAsync("t", encode("a")))).isPresent();
+            waitingThreads.remove(Thread.currentThread());
+          });
     }
   }
 

@@ -22,10 +22,15 @@ public final class FutureWaits {
   /** Like {@link CompletableFuture#get()}. */
   public static <T> T get(CompletableFuture<T> future)
       throws InterruptedException, ExecutionException {
+    prepareGet(future);
+    return future.get();
+  }
+
+  /** Waits until {@code future.get()} would run no other task. */
+  public static void prepareGet(CompletableFuture<?> future) throws InterruptedException {
     if (mayRunOtherTasks(future)) {
       new Waiter(future, Long.MAX_VALUE).awaitInPool();
     }
-    return future.get();
   }
 
   /** Like the timed {@code get} of {@link CompletableFuture}. */
@@ -39,6 +44,12 @@ public final class FutureWaits {
 
   /** Like {@link CompletableFuture#join()}. */
   public static <T> T join(CompletableFuture<T> future) {
+    prepareJoin(future);
+    return future.join();
+  }
+
+  /** Like {@link #prepareGet}, but an interrupt only sets the thread's interrupt status. */
+  public static void prepareJoin(CompletableFuture<?> future) {
     if (mayRunOtherTasks(future)) {
       Waiter waiter = new Waiter(future, Long.MAX_VALUE);
       try {
@@ -49,7 +60,6 @@ public final class FutureWaits {
         Thread.currentThread().interrupt();
       }
     }
-    return future.join();
   }
 
   private static boolean mayRunOtherTasks(CompletableFuture<?> future) {

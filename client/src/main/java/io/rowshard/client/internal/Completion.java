@@ -1,5 +1,6 @@
 package io.rowshard.client.internal;
 
+import io.rowshard.runtime.FutureWaits;
 import java.lang.ref.WeakReference;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -51,12 +52,14 @@ public class Completion<T> extends CompletableFuture<T> {
   @Override
   public final T join() {
     deliverForJoin(this);
+    FutureWaits.prepareJoin(this);
     return super.join();
   }
 
   @Override
   public final T get() throws InterruptedException, ExecutionException {
     deliverForGet(this);
+    FutureWaits.prepareGet(this);
     return super.get();
   }
 
