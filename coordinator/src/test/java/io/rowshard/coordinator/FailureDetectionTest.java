@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times are virtual, so they are exact and independent of the machine. */
 class FailureDetectionTest {
@@ -329,6 +330,24 @@ class FailureDetectionTest {
     addRuns(owner, cluster.servers.subList(stalledHolderCount, stalledHolderCount + 3));
     cluster.servers.subList(3, 6).forEach(server -> server.health.setLogStallMillis(10_000));
     listRangeIds(cluster).get(0).forEach(owner.health::addUnreadableRangeIds);
+
+    cluster.runForSeconds(20);
+
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  /** Reads hang on servers 3 and 4, and fail at once on the others, so no move can succeed. */
+  @Test
+  @ExpectedToFail(
+      value = "a read error is not counted as a stall",
+      withExceptions = AssertionError.class)
+  void unreadableRangesStayWhileTwoServersAreStalledAndAllOthersFailReads() {
+    ControlPlane cluster = new ControlPlane(5, 50);
+    cluster.servers.forEach(owner -> addRuns(owner, cluster.servers.subList(2, 5)));
+    cluster.servers.subList(3, 5).forEach(server -> server.health.setLogStallMillis(10_000));
+    for (ModelServer server : cluster.servers) {
+      LongStream.rangeClosed(1, 50).forEach(server.health::addUnreadableRangeIds);
+    }
 
     cluster.runForSeconds(20);
 
