@@ -63,12 +63,15 @@ public final class LocalDisk {
 
   /**
    * Accounts for the next bytes of a run, or returns false. A merge gets none of the reserve, or
-   * each attempt of one that does not fit would make the disk full until its output is deleted.
+   * each attempt of one that does not fit would make the disk full until its output is deleted. It
+   * also leaves a margin for concurrent writes, which grows with the replica's {@code writtenBytes}
+   * so that a small merge still fits.
    */
-  boolean tryAllocateRunBytes(WriteClass writeClass, int byteCount) {
+  boolean tryAllocateRunBytes(WriteClass writeClass, long writtenBytes, int byteCount) {
     long minFreeBytes =
         switch (writeClass) {
-          case MERGE, CODED -> getReserveBytes();
+          case MERGE, CODED ->
+              Math.min(getReserveBytes() + writtenBytes, getRecoveryThresholdBytes());
           case FLUSH, REPAIR -> getReserveBytes() / 2;
           case RECLAMATION -> getReserveBytes() / 4;
           case RECOVERY -> getReserveBytes() / 8;

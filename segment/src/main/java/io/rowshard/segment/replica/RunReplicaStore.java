@@ -235,7 +235,8 @@ public final class RunReplicaStore implements Scrubber.Store {
       throw new RpcException(
           Code.UNAVAILABLE, "runs wait for the disk with queuedBytes=" + queuedBytes);
     }
-    if (!disk.tryAllocateRunBytes(request.writeClass(), byteCount)) {
+    long writtenBytes = request.firstBlockIndex() * BLOCK_BYTES;
+    if (!disk.tryAllocateRunBytes(request.writeClass(), writtenBytes, byteCount)) {
       throw new RpcException(
           Code.DISK_FULL, "the disk is full: freeBytes=" + disk.getStatus().freeBytes());
     }

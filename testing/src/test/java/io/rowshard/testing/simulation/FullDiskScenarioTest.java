@@ -27,6 +27,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,37 @@ final class FullDiskScenarioTest {
 
     assertThatThrownBy(() -> simulation.await(admin.createSnapshot("full", List.of(TABLE))))
         .hasMessageContaining("the cluster is full");
+  }
+
+  @Test
+  void purgeThatDoesNotFitFailsNoWriteOfAnotherTable() throws IOException {
+    int capacityBytes = 64 << 20;
+    servers.forEach(server -> getDisk(server).setCapacityBytes(capacityBytes));
+    simulation.await(scenario.getAdmin().createTable("large", List.of()));
+    Random random = new Random(1);
+    for (byte[] key : createKeys(60)) {
+      byte[] value = new byte[100_000];
+      random.nextBytes(value);
+      scenario.save(new Put("large", key).add("value", value));
+    }
+    simulation.await(scenario.getAdmin().flushTable("large"));
+    simulation.runFor(Duration.ofMinutes(1));
+    fillDisk(scenario.findOtherServer(), capacityBytes, capacityBytes / 10 + (5 << 20));
+    simulation.runFor(Duration.ofSeconds(2)); // The server measures its free space.
+
+    simulation.await(scenario.getAdmin().startPurge("large"));
+    for (byte[] key : createKeys(500)) {
+      byte[] value = new byte[4_000];
+      random.nextBytes(value);
+      scenario.save(new Put(TABLE, key).add("value", value));
+      simulation.runFor(Duration.ofMillis(20));
+    }
+
+    CompletableFuture<?> purge = scenario.getAdmin().finishPurge("large", progress -> {});
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(purge).isNotDone();
+    scenario.findOtherServer().getMachine().findProcess().getDisk().delete("foreign");
+    simulation.await(purge);
   }
 
   @Test
