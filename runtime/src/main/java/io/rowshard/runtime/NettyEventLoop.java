@@ -36,6 +36,7 @@ final class NettyEventLoop implements EventLoop {
   private final Consumer<Throwable> abortHandler;
   private final Map<Pool, WorkerPool> pools = new EnumMap<>(Pool.class);
   private final WorkerPool resolverPool;
+  private final WorkerPool reloadPool;
   private final RandomGenerator random = createRandom();
 
   NettyEventLoop(String threadName, Consumer<Throwable> abortHandler) {
@@ -51,6 +52,7 @@ final class NettyEventLoop implements EventLoop {
       pools.put(pool, new WorkerPool(poolName, getMaxThreadCount(pool)));
     }
     resolverPool = new WorkerPool(threadName + "-resolver", 8);
+    reloadPool = new WorkerPool(threadName + "-reload", 8);
     ioLoop = new IoLoop(threadName, handlerFactory, abortHandler);
     timerSlots = new TimerSlots(ioLoop);
     ioLoop.start();
@@ -147,6 +149,11 @@ final class NettyEventLoop implements EventLoop {
     return submit(resolverPool, lookup);
   }
 
+  /** Runs a reload of TLS files, for which connections wait, where no name lookup delays it. */
+  <T> CompletableFuture<T> submitReload(Callable<T> reload) {
+    return submit(reloadPool, reload);
+  }
+
   @Override
   public void abort(Throwable cause) {
     abortHandler.accept(cause);
@@ -159,6 +166,7 @@ final class NettyEventLoop implements EventLoop {
           relays.forEach(relay -> relay.getLoop().close());
           pools.values().forEach(WorkerPool::close);
           resolverPool.close();
+          reloadPool.close();
           ioLoop.shutdownGracefully(0, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         });
     if (!ioLoop.inEventLoop()) {

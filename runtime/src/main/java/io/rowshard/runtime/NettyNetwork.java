@@ -55,10 +55,13 @@ final class NettyNetwork implements Network {
   private final ReceiveBuffers responseBuffers = new ReceiveBuffers(() -> false, () -> false);
   private final HostRecords hostRecords;
 
-  /** The latest reload of the TLS files that this network has started. */
-  private CompletableFuture<?> reload = CompletableFuture.completedFuture(null);
+  /**
+   * Keeps a hung file system from blocking more threads. Only the reload's task writes it, because
+   * an {@link OutOfMemoryError} can discard that task or leave its future incomplete.
+   */
+  private volatile boolean isReloadRunning;
 
-  /** Completes with {@link #reload} or its timeout. New connections wait for it. */
+  /** Completes with the latest reload or its timeout. New connections wait for it. */
   private CompletableFuture<Void> reloadWait = CompletableFuture.completedFuture(null);
 
   NettyNetwork(
@@ -74,7 +77,7 @@ final class NettyNetwork implements Network {
     FrameReader.Budget budget = new FrameReader.Budget(MAX_FRAME_BYTES);
     NettyConnection connection =
         new NettyConnection(eventLoop, MAX_FRAME_BYTES, budget, ALLOCATOR, handler);
-    if (credentials != null && reload.isDone() && credentials.tryClaimReload()) {
+    if (credentials != null && !isReloadRunning && credentials.tryClaimReload()) {
       startReload(credentials); // A client has no thread that polls the files.
     }
     if (reloadWait.isDone()) {
@@ -90,10 +93,15 @@ final class NettyNetwork implements Network {
     CompletableFuture<Void> wait = new CompletableFuture<>();
     eventLoop.schedule(RELOAD_TIMEOUT_NANOS, () -> wait.complete(null));
     reloadWait = wait;
-    reload =
-        eventLoop.submitLookup(
+    CompletableFuture<?> reload =
+        eventLoop.submitReload(
             () -> {
-              reloaded.reloadFiles();
+              isReloadRunning = true;
+              try {
+                reloaded.reloadFiles();
+              } finally {
+                isReloadRunning = false;
+              }
               return reloaded;
             });
     eventLoop.observe(
