@@ -95,12 +95,14 @@ public final class ReadOptions {
    */
   public ReadOptions withColumns(List<byte[]> columns) {
     return addColumnRanges(
-        columns.stream().map(name -> new ColumnRange(name, RowKeys.getSuccessor(name))).toList());
+        columns.stream()
+            .map(name -> new ColumnRange(name.clone(), RowKeys.getSuccessor(name)))
+            .toList());
   }
 
   /** Also selects the columns in {@code [start, end)}. An empty array means unbounded. */
   public ReadOptions withColumnRange(byte[] start, byte[] end) {
-    return addColumnRanges(List.of(new ColumnRange(start, end)));
+    return addColumnRanges(List.of(new ColumnRange(start.clone(), end.clone())));
   }
 
   private ReadOptions addColumnRanges(List<ColumnRange> added) {
@@ -217,7 +219,10 @@ public final class ReadOptions {
         isLimitPerFamily,
         isReversed,
         rowLimit,
-        ImmutableList.<Condition>builder().addAll(exclusions).add(condition).build());
+        ImmutableList.<Condition>builder()
+            .addAll(exclusions)
+            .add(condition.createCopy(byte[]::clone))
+            .build());
   }
 
   public List<Condition> getExclusions() {
