@@ -11,3 +11,6 @@ The wait for earlier compactions had the same mistake, and also trusted the last
 Backups and restores, the other commands that extend their deadline, count copied bytes.
 
 **Test.** `PurgeScenarioTest.purgeTimesOutWhileAllServersAreStalled`. The wait for compactions has no test of its own.
+
+**Open.** A model-run test of this fix exhausted the inodes of one of three servers. A flush that a holder refuses is no stall, so the purge still outlasts `--timeout`.
+No fix was built; `RangePurger.isPurging` would need to know that a flush is failing. `purgeTimesOutWhileAHolderRefusesAllFlushes` is expected to fail.

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a purge removes from the disks, what it keeps, and when it refuses to report success. */
 final class PurgeScenarioTest {
@@ -343,5 +344,23 @@ final class PurgeScenarioTest {
     scenario.network.heal();
     finishPurge();
     assertThat(findSecrets()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A refused flush is no stall, so its purge counts as progress",
+      withExceptions = AssertionError.class)
+  void purgeTimesOutWhileAHolderRefusesAllFlushes() {
+    scenario = new Scenario(1, List.of("", "", ""));
+    scenario
+        .findOtherServer()
+        .getMachine()
+        .getDisk()
+        .setInterceptor((operation, name) -> name.endsWith(".partial"));
+    scenario.simulation.await(scenario.getAdmin().startPurge(TABLE));
+    CompletableFuture<PurgeResult> purge = scenario.getAdmin().finishPurge(TABLE, progress -> {});
+    scenario.simulation.runFor(Scenario.DELIVERY_TIMEOUT.multipliedBy(2));
+
+    assertThat(purge).isDone();
   }
 }
