@@ -6,6 +6,7 @@ import static java.time.Duration.ofMillis;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.runtime.Address;
@@ -13,7 +14,9 @@ import io.rowshard.runtime.NettyRuntime;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Callbacks and failure listeners that block, on real threads. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -146,6 +150,34 @@ class BlockingCallbackTest {
 
       assertThat(finishedCount).hasValueLessThan(SHORT_CALLBACK_COUNT / 2);
     }
+  }
+
+  /** There are many pairs of callbacks, because a stall can replace the thread within a pair. */
+  @Test
+  @ExpectedToFail(
+      value = "A callback thread keeps its interrupt status between callbacks",
+      withExceptions = MultipleFailuresError.class)
+  void interruptStatusOfACallbackFailsNoFlushInALaterOne() throws Exception {
+    AtomicInteger callbackCount = new AtomicInteger();
+    Set<ErrorCode> errorCodes = ConcurrentHashMap.newKeySet();
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      Runnable interruptOrFlush =
+          () -> {
+            if (callbackCount.getAndIncrement() % 2 == 0) {
+              Thread.currentThread().interrupt();
+              return;
+            }
+            try {
+              client.flush();
+            } catch (RowshardException e) {
+              errorCodes.add(e.getCode());
+            }
+          };
+
+      writeWithCallbacks(client, 200, interruptOrFlush).get(60, SECONDS);
+    }
+
+    assertSoftly(softly -> softly.assertThat(errorCodes).doesNotContain(ErrorCode.INTERRUPTED));
   }
 
   @Test

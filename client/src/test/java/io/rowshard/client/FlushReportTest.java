@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.base.Throwables;
 import io.rowshard.client.internal.ClientCore;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * Which flush reports which failure. Writes to keys from "a" fail on the server, those to keys from
@@ -112,6 +115,24 @@ final class FlushReportTest {
 
     assertThat(List.of(limited, defaulted)).allMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(listFailedKeys(client.close(ofSeconds(1)))).containsExactlyInAnyOrder("a1", "a2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The join of any derived stage counts as a retrieval of the failures",
+      withExceptions = MultipleFailuresError.class)
+  void joinOfAStageThatATimerCompletedRetrievesNoFailure() {
+    CompletableFuture<Void> timer = new CompletableFuture<>();
+    var flush = flushBatch("a");
+    var either = flush.applyToEither(timer, unused -> true);
+    timer.complete(null);
+    either.join();
+    test.simulation.runFor(ofSeconds(1));
+    assertThat(flush.isCompletedExceptionally()).isTrue();
+
+    List<String> failedKeys = listFailedKeys(client.close(ofSeconds(1)));
+
+    assertSoftly(softly -> softly.assertThat(failedKeys).containsExactly("a"));
   }
 
   @Test

@@ -12,6 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Futures;
@@ -37,18 +39,22 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The blocking client on real threads and sockets. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -372,6 +378,55 @@ class RowshardClientTest {
           };
 
       runInCommonPool(600, writeAndFlush);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Failures are reported by thread, and a wait runs other tasks on the same thread",
+      withExceptions = MultipleFailuresError.class)
+  void flushInTheCommonPoolThrowsItsFailureAfterAWaitForAnotherFuture() throws Exception {
+    assumeThat(new CompletableFuture<Void>().defaultExecutor()).isSameAs(ForkJoinPool.commonPool());
+    refuseWrites();
+    Mutation mutation = createIncrement("a");
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      List<Mutation> failedMutations =
+          CompletableFuture.supplyAsync(
+                  () -> {
+                    var unused = client.write(mutation);
+                    assertThat(runInNestedTask(() -> listFailedMutations(client::flush)))
+                        .containsExactly(mutation);
+                    return listFailedMutations(client::flush);
+                  })
+              .get();
+
+      assertSoftly(softly -> softly.assertThat(failedMutations).containsExactly(mutation));
+    }
+  }
+
+  /**
+   * Joins a future, so that this worker of the common pool runs {@code action} in another task.
+   * Each other worker, including the 256 spare ones, steals at most one task, which blocks it.
+   */
+  private static <T> T runInNestedTask(Supplier<T> action) {
+    Thread waitingThread = Thread.currentThread();
+    CompletableFuture<T> result = new CompletableFuture<>();
+    CountDownLatch release = new CountDownLatch(1);
+    for (int index = 0; index < ForkJoinPool.getCommonPoolParallelism() + 300; index++) {
+      var unused =
+          CompletableFuture.runAsync(
+              () -> {
+                if (!Thread.currentThread().equals(waitingThread)) {
+                  Uninterruptibles.awaitUninterruptibly(release);
+                } else if (!result.isDone()) {
+                  result.complete(action.get());
+                }
+              });
+    }
+    try {
+      return result.orTimeout(60, TimeUnit.SECONDS).join();
+    } finally {
+      release.countDown();
     }
   }
 

@@ -118,6 +118,28 @@ final class FullDiskScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A server with a full disk counts among the three machines that must remain",
+      withExceptions = MultipleFailuresError.class)
+  void decommissionLeavesThreeMachinesWithDiskSpace() throws IOException {
+    Node leavingServer = scenario.cluster.addServer("");
+    simulation.runUntil(() -> scenario.cluster.isReady(leavingServer));
+    fillDisk(servers.get(0), /* capacityBytes= */ 64 << 20, /* freeBytes= */ 5 << 20);
+    simulation.runFor(Duration.ofSeconds(5));
+    scenario.save(createPut("second"));
+
+    // A refusal of the command is correct.
+    var unused =
+        steps.awaitError(
+            scenario
+                .getAdmin()
+                .decommissionServer(SimulatedCluster.getClientAddress(leavingServer)));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    steps.assertAllSucceed(List.of(scenario.client.write(createPut("third"))));
+  }
+
+  @Test
   void commandThatAwaitsAFlushNamesTheFullCluster() throws IOException {
     fillDisk(scenario.findOtherServer(), /* capacityBytes= */ 64 << 20, /* freeBytes= */ 100_000);
     assertClusterIsFull();

@@ -2,6 +2,8 @@ package io.rowshard.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.Delete;
+import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Servers whose ranges borrow session memory. */
 final class RangeMemoryScenarioTest {
@@ -76,6 +80,45 @@ final class RangeMemoryScenarioTest {
         scenario.simulation.await(scenario.getAdmin().flushTable(table));
         scenario.simulation.runFor(Duration.ofSeconds(1));
       }
+    }
+  }
+
+  /** Slow disks give 400 ranges the merge backlog of the thousands that real servers admit. */
+  @Test
+  @ExpectedToFail(
+      value = "All ranges are purged at once, so their new runs exceed the limit for writes",
+      withExceptions = MultipleFailuresError.class)
+  void purgeOfAdmittedRangesFailsNoWriteOfAnotherTable() {
+    // With one run each, the ranges take about 3.4 times their memory after a failover.
+    Scenario scenario =
+        new Scenario(
+            1,
+            Collections.nCopies(3, ""),
+            server -> server.memoryBytes(9600 << 10).rangeMemoryBytes(533 << 10));
+    OpenBugSteps steps = new OpenBugSteps(scenario);
+    List<byte[]> keys = OpenBugSteps.createKeys(400);
+    List<byte[]> deletedKeys = OpenBugSteps.createKeys(keys.size(), 7);
+    steps.createTable("purged", keys);
+    for (List<byte[]> rowKeys : List.of(keys, deletedKeys)) {
+      steps.saveRows(rowKeys, key -> new Increment("purged", key).add("n", 1).idempotencyKey(key));
+    }
+    steps.saveRows(deletedKeys, key -> new Delete("purged", key));
+    scenario.simulation.await(scenario.getAdmin().flushTable("purged"));
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    for (Node server : scenario.cluster.getServers()) {
+      server.getMachine().getDisk().setExtraLatency(Duration.ofMillis(150));
+    }
+    scenario.save(Scenario.createIncrement(1));
+
+    scenario.simulation.await(scenario.getAdmin().startPurge("purged"));
+
+    for (int index = 0; index < 40; index++) {
+      var write = scenario.client.write(Scenario.createIncrement(1));
+      steps
+          .awaitError(write)
+          .ifPresent(error -> assertThat(error).contains("the metadata is too large"));
+      steps.assertAllSucceed(List.of(write));
+      scenario.simulation.runFor(Duration.ofMillis(500));
     }
   }
 }
