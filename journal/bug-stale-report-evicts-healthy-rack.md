@@ -7,7 +7,7 @@ of three, every request failed for as long as the disks hung.
 
 **Cause.** One report sufficed if the other rack's logs stalled. The cut-off server reported permanently, and those logs waited for the hung disks.
 
-**Fix.** Heartbeats have a new field, `disk_hung`. Without a majority of reports, every server of the other racks must set it. Counting only reporters with
+**Fix.** Heartbeats have a new field, `disk_faulty`. Without a majority of reports, every server of the other racks must set it. Counting only reporters with
 ranges was not enough: when the faults are simultaneous, the cut-off server keeps its ranges.
 
 **Tests.** The cases `one blocked, other rack waits` and `one blocked, its own rack hangs` of `HealthPolicyTest`.

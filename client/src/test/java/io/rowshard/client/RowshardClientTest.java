@@ -8,7 +8,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -330,6 +332,8 @@ class RowshardClientTest {
             assertThat(waitingThreads.add(Thread.currentThread())).isTrue();
             client.write(createIncrement("a")).join();
             assertThat(Futures.getUnchecked(client.getAsync("t", encode("a")))).isPresent();
+            assertThatCode(() -> client.write(createIncrement("a")).get(1, MINUTES))
+                .doesNotThrowAnyException();
             waitingThreads.remove(Thread.currentThread());
           });
     }

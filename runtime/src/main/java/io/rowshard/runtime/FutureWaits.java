@@ -36,10 +36,16 @@ public final class FutureWaits {
   /** Like the timed {@code get} of {@link CompletableFuture}. */
   public static <T> T get(CompletableFuture<T> future, long timeoutNanos)
       throws InterruptedException, ExecutionException, TimeoutException {
+    prepareTimedGet(future, timeoutNanos);
+    return future.get(timeoutNanos, NANOSECONDS);
+  }
+
+  /** Like {@link #prepareGet}, with a timeout. */
+  public static void prepareTimedGet(CompletableFuture<?> future, long timeoutNanos)
+      throws InterruptedException, TimeoutException {
     if (mayRunOtherTasks(future) && !new Waiter(future, timeoutNanos).awaitInPool()) {
       throw new TimeoutException();
     }
-    return future.get(timeoutNanos, NANOSECONDS);
   }
 
   /** Like {@link CompletableFuture#join()}. */

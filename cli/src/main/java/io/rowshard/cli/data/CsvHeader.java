@@ -149,8 +149,10 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
     return sharedNames.size() > 1
         && sharedNames.contains(foldCase(fields.get(keyIndex)))
         && hasNewName(record)
-        && !containsNumber(
-            record.stream().filter(value -> !sharedNames.contains(foldCase(value))).toList());
+        && (!containsNumber(
+                record.stream().filter(value -> !sharedNames.contains(foldCase(value))).toList())
+            || (keyIndex < record.size()
+                && record.get(keyIndex).equalsIgnoreCase(fields.get(keyIndex))));
   }
 
   private static String foldCase(String name) {

@@ -4,6 +4,8 @@ import io.rowshard.runtime.FutureWaits;
 import java.lang.ref.WeakReference;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,16 @@ public class Completion<T> extends CompletableFuture<T> {
     deliverForGet(this);
     FutureWaits.prepareGet(this);
     return super.get();
+  }
+
+  @Override
+  public final T get(long timeout, TimeUnit unit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    // A poll runs no task, and must not leave a dependent behind each time.
+    if (timeout > 0) {
+      FutureWaits.prepareTimedGet(this, unit.toNanos(timeout));
+    }
+    return super.get(timeout, unit);
   }
 
   /**

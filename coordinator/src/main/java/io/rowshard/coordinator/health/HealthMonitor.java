@@ -88,7 +88,7 @@ public final class HealthMonitor {
         contact.lastReturnNanos,
         MILLISECONDS.toNanos(contact.heartbeat.getLogStallMillis()),
         contact.heartbeat.getReplicas().getBlockedByOtherRacks(),
-        contact.heartbeat.getReplicas().getDiskHung(),
+        contact.heartbeat.getReplicas().getDiskFaulty(),
         contact.peakLatencyMillis,
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),

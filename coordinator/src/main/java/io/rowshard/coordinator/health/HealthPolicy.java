@@ -260,9 +260,9 @@ final class HealthPolicy {
   /**
    * No file may lie in one rack while another has a live server. So if most servers of the largest
    * rack can use none elsewhere, those must go although they send heartbeats. An idle log does not
-   * notice a hung disk, so one report suffices if all of those report that their own disks hang. A
-   * stalled log is no such evidence: it may wait for the reporter's rack. Servers that can store
-   * their files without that rack stay, because it could not even recover their logs.
+   * notice a hung disk, so one report suffices if all of those report that their own disks hang or
+   * fail. A stalled log is no such evidence: it may wait for the reporter's rack. Servers that can
+   * store their files without that rack stay, because it could not even recover their logs.
    */
   private void evictUnusableRacks() {
     List<Member> running = selectMembers(SERVING, STALLED);
@@ -283,7 +283,7 @@ final class HealthPolicy {
         others.removeAll(rack);
         if (2 * blockedCount <= rack.size()
             && !excludeDecommissioned(others).stream()
-                .allMatch(other -> other.observed.diskHung() && hasStallTimedOut(other))) {
+                .allMatch(other -> other.observed.diskFaulty() && hasStallTimedOut(other))) {
           continue;
         }
         // The reports can be older than the return of a server.

@@ -8,7 +8,7 @@ package io.rowshard.coordinator.health;
  * @param lastReturnNanos when it last registered or ended an absence, or 0 if not in this term
  * @param logStallNanos the age of its oldest log write that has not completed
  * @param blockedByOtherRacks whether its log lacks a working server in any other rack
- * @param diskHung whether an operation on its own disk is overdue
+ * @param diskFaulty whether its own disk hangs or fails
  * @param latencyMillis its highest recent write or heartbeat latency
  * @param leaving whether an operator has asked it to give up its ranges
  * @param decommissioned whether it has given up all its ranges and replicas
@@ -24,7 +24,7 @@ record Observation(
     long lastReturnNanos,
     long logStallNanos,
     boolean blockedByOtherRacks,
-    boolean diskHung,
+    boolean diskFaulty,
     int latencyMillis,
     double rowsPerSecond,
     int rangeCount,

@@ -40,6 +40,7 @@ public final class LocalDisk {
   private long totalBytes;
   private long freeBytes;
   private boolean full;
+  private boolean hasLastLogWriteFailed;
 
   public LocalDisk(SegmentContext context, Disk files) throws IOException {
     this.context = context;
@@ -50,6 +51,16 @@ public final class LocalDisk {
 
   public DiskStatus getStatus() {
     return new DiskStatus(totalBytes, freeBytes, full);
+  }
+
+  /** Returns whether the last write of a log replica has failed, or an operation is overdue. */
+  public boolean isFaulty() {
+    return hasLastLogWriteFailed
+        || context.scheduler().getOldestOperationNanos() >= context.config().rpcTimeoutNanos();
+  }
+
+  void recordLogWrite(boolean hasFailed) {
+    hasLastLogWriteFailed = hasFailed;
   }
 
   boolean isFull() {

@@ -164,10 +164,12 @@ final class LogAppender {
         .observe(
             written,
             unused -> {
+              disk.recordLogWrite(/* hasFailed= */ false);
               fileBytes = offset + byteCount;
               finishOperation();
             },
             failure -> {
+              disk.recordLogWrite(/* hasFailed= */ true);
               refuseAppends(failure);
               finishOperation();
             });
@@ -283,10 +285,12 @@ final class LogAppender {
         .observe(
             disk.submit(Pool.LOG, () -> writeBuffers(offset, batch.buffers)),
             written -> {
+              disk.recordLogWrite(/* hasFailed= */ false);
               context.scheduler().recordAppendDelay(context.getNowNanos() - batch.arrivalNanos);
               acknowledgeBatch(batch);
             },
             failure -> {
+              disk.recordLogWrite(/* hasFailed= */ true);
               refuseAppends(failure);
               acknowledgeBatch(batch);
             });

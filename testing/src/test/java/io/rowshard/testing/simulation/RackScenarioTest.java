@@ -149,6 +149,15 @@ class RackScenarioTest {
    */
   @Test
   void hungDiskInTheSecondRackIsEvictedAlthoughHalfOfTheFirstIsIdle() {
+    verifyEvictionBesideIdleServers(LastingFault.HUNG_DISK);
+  }
+
+  @Test
+  void failedDiskInTheSecondRackIsEvictedAlthoughHalfOfTheFirstIsIdle() {
+    verifyEvictionBesideIdleServers(LastingFault.FAILED_DISK);
+  }
+
+  private void verifyEvictionBesideIdleServers(LastingFault fault) {
     Scenario scenario = new Scenario(seed, SINGLE_SERVER_SECOND_RACK);
     List<Node> servers = scenario.cluster.getServers();
     scenario.simulation.await(scenario.getAdmin().createTable(SPREAD_TABLE, SPREAD_KEYS));
@@ -160,7 +169,7 @@ class RackScenarioTest {
                   SPREAD_TABLE, key, SimulatedCluster.getClientAddress(servers.get(key[0] % 2))));
     }
     scenario.simulation.runFor(Duration.ofSeconds(10));
-    LastingFault.HUNG_DISK.inject(scenario.cluster, servers.get(4));
+    fault.inject(scenario.cluster, servers.get(4));
     long startNanos = scenario.simulation.getNowNanos();
 
     writeToEveryRange(scenario, 1);
