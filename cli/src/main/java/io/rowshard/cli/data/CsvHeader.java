@@ -149,10 +149,7 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
     return sharedNames.size() > 1
         && sharedNames.contains(foldCase(fields.get(keyIndex)))
         && hasNewName(record)
-        && (!containsNumber(
-                record.stream().filter(value -> !sharedNames.contains(foldCase(value))).toList())
-            || (keyIndex < record.size()
-                && record.get(keyIndex).equalsIgnoreCase(fields.get(keyIndex))));
+        && !(keyIndex < record.size() && Doubles.tryParse(record.get(keyIndex)) != null);
   }
 
   private static String foldCase(String name) {

@@ -143,6 +143,7 @@ final class FileRoundTripTest {
         "key,fuel,speed\na,1,2\nspeed,key,fuel\n3,b,4",
         "key,fuel\na,1\nkey,speed\nb,3",
         "key,debit,credit\na,1,2\nKey,credit,debit\nb,3,4",
+        "key,debit,credit,2025\na,1,2,3\ncredit,Key,debit,2026\n3,b,4,5",
         "key,debit,credit,2025\na,1,2,3\nKey,credit,debit,2026\nb,3,4,5",
         "key,debit,credit\na,1,2\n\ufeffKEY,CREDIT,DEBIT\nb,3,4"
       })

@@ -127,7 +127,6 @@ final class ReplicaFaults {
   /** A sealed segment with the base of a later append is deleted from every server. */
   void loseLogSegment() {
     appendText("flushed,");
-    run.holdFault(3_000, 3_000); // A commit mark precedes the loss, so that its window has a start.
     run.getAdmin().flushTable(TABLE);
     Instant beforeLoss = Instant.now();
     appendText("lost-suffix,");

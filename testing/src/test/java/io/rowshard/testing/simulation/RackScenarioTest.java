@@ -12,6 +12,7 @@ import io.rowshard.node.http.StatusReport;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.segment.SegmentConfig;
+import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.EnumSource.Mode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Rack labels, from the servers' settings to the files on their disks. */
 @ForEachSeed
@@ -155,6 +158,31 @@ class RackScenarioTest {
   @Test
   void failedDiskInTheSecondRackIsEvictedAlthoughHalfOfTheFirstIsIdle() {
     verifyEvictionBesideIdleServers(LastingFault.FAILED_DISK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a log reports an unusable rack, and a recovery's flush does not",
+      withExceptions = MultipleFailuresError.class)
+  void rangeRecoversFromASecondRackWhoseDisksAllFail() {
+    Scenario scenario =
+        new Scenario(
+            seed,
+            List.of("a", "a", "a", "a", "b", "b"),
+            server -> server.segment(SegmentConfig.builder().build()));
+    List<Node> secondRack = scenario.cluster.getServers().subList(4, 6);
+    scenario.simulation.await(scenario.startMove(secondRack.get(0)));
+    scenario.save(Scenario.createIncrement(1));
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    secondRack.forEach(
+        server ->
+            server
+                .getMachine()
+                .getDisk()
+                .setInterceptor((operation, name) -> operation == Operation.WRITE));
+
+    new OpenBugSteps(scenario)
+        .assertAllSucceed(List.of(scenario.client.write(Scenario.createIncrement(1))));
   }
 
   private void verifyEvictionBesideIdleServers(LastingFault fault) {

@@ -1,0 +1,7 @@
+# A loss window of a new cluster's log can have no start (open)
+
+- **Found by** a model-run pass of all fault scenarios, in which `LOST_LOG_SEGMENT` failed with seed 4.
+- **Symptom:** `list-losses` gave the window the start "(any time)". That covers the lost writes, but the scenario requires a time.
+- **Cause:** a log that opens before the cluster time is known has no commit mark at its start, and `CommitMarks` drops its first mark if that lies above every segment boundary.
+- **Attempt:** letting the scenario wait for a mark changed nothing, as a reviewer showed, and was undone. Always keeping the oldest mark is untried.
+- **Test:** `CommitMarksTest.keepsTheFirstMarkOfALogThatOpenedWithoutTheClusterTime`, which is expected to fail.
