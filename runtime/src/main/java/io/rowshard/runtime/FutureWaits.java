@@ -43,7 +43,10 @@ public final class FutureWaits {
   /** Like {@link #prepareGet}, with a timeout. */
   public static void prepareTimedGet(CompletableFuture<?> future, long timeoutNanos)
       throws InterruptedException, TimeoutException {
-    if (mayRunOtherTasks(future) && !new Waiter(future, timeoutNanos).awaitInPool()) {
+    // A future is done before its dependents run, and a blocking one can precede the waiter's.
+    if (mayRunOtherTasks(future)
+        && !new Waiter(future, timeoutNanos).awaitInPool()
+        && !future.isDone()) {
       throw new TimeoutException();
     }
   }

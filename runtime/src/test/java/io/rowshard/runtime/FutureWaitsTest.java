@@ -2,6 +2,7 @@ package io.rowshard.runtime;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.concurrent.BlockingQueue;
@@ -10,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,6 +71,21 @@ final class FutureWaitsTest {
     assertThat(future.getNumberOfDependents()).isEqualTo(1);
     future.complete("value");
     assertThat(result.join()).isEqualTo("value");
+  }
+
+  @Test
+  void timedWaitReturnsTheValueOfAFutureWhoseDependentsAreDelayed() {
+    CompletableFuture<String> delayed =
+        new CompletableFuture<>() {
+          @Override
+          public CompletableFuture<String> whenComplete(
+              BiConsumer<? super String, ? super Throwable> action) {
+            complete("value");
+            return future;
+          }
+        };
+
+    runInPool(() -> assertThatCode(() -> FutureWaits.get(delayed, 1)).doesNotThrowAnyException());
   }
 
   @Test
