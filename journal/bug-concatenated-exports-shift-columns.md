@@ -11,3 +11,5 @@
 **Cost.** A real record of that form needs JSON Lines. A plain header that shares only the key column is a valid record, and is imported as one.
 
 **Test.** `FileRoundTripTest.differentSecondHeaderStopsTheImport`.
+
+[One rule](export-metadata.md#one-rule-for-a-second-header) has since replaced the guesses about headers.

@@ -5,4 +5,6 @@
 - **Cause:** a second header was recognized only by a second shared name, a byte order mark or another position of the key column.
 - **Fix:** a record without a number, whose key is the key column's name, stops the import if the record above it has a number. Among records of text alone it can be a real row, as `word` is in a dictionary, so import names the ambiguity and continues.
 - **Cost:** such a real row below a record with a number must come from JSON Lines.
-- **Test:** `FileRoundTripTest.differentSecondHeaderStopsTheImport`, `textRecordWithTheKeyColumnsNameIsReportedAsAmbiguous`.
+- **Test:** `FileRoundTripTest.differentSecondHeaderStopsTheImport`.
+
+[One rule](export-metadata.md#one-rule-for-a-second-header) has since replaced the guesses about headers.

@@ -11,3 +11,5 @@
 **Cost.** A title that fills every column must be deleted first. A row above 16 MiB is still written in parts, since no mutation can hold it.
 
 **Test.** `FileRoundTripTest.completeRecordAboveTheHeaderIsNotSkipped`.
+
+[One rule](export-metadata.md#one-rule-for-a-second-header) has since replaced the guesses about headers.

@@ -6,3 +6,5 @@
 - **Fix:** a record that has the key column's name and another one in any case, does not repeat the header, and whose key is no number, stops the import. Testers found that it refused `2,Name,Key` without the last condition, and missed headers with a year if any number exempted a record.
 - **Cost:** a real record with two such values must come from JSON Lines.
 - **Test:** `FileRoundTripTest.differentSecondHeaderStopsTheImport`.
+
+[One rule](export-metadata.md#one-rule-for-a-second-header) has since replaced the guesses about headers.

@@ -30,6 +30,34 @@ files: a postal address, indented JSON, `Trips, January 2026`, and the value `'-
 - Export's conventions need the `_rowshard` column, which export and the file of rejected records add whenever they escape.
   Earlier exports without it cannot be told from other files, and need `--legacy-export`.
 
+`--legacy-export` stays, because it reads data and not old programs: without it, an export of 07e0e70 or one with `--plain` stores `'=1` for `=1`.
+
+## One rule for a second header
+
+Later fixes recognized a second header by numbers, case, shared names and byte order marks, and a title by the space after its comma. Each left a gap: `key,2026` was stored, and `key,driver` only got a warning.
+They are deleted. A line that equals the header is skipped, and any other line with the key column's name stops the import. Testing only the key's field would miss a header with reordered columns.
+The price is `--single-header` for a file in which `key` is a value. A line whose `_rowshard` field is empty or has a property is a record, so no export needs the flag.
+
+## Truncation
+
+An export that ended between records imported with exit code 0, and one that ended inside `timestamp=1799` gave its last row a time in 1970.
+
+| Option | Assessment |
+|---|---|
+| A trailer line | Other readers take it for a row, and sorting moves it. |
+| A record count | Every edited file fails, and export does not know the count at its first record. |
+| `first=true` and `last=true` in `_rowshard` | Built. The counts survive sorting and concatenation, and earlier exports have neither. |
+| Holding back one record of a pipe | Not needed. A cut JSON line is invalid, and a cut CSV record lacks its line break while an export is open. |
+| A record without a row in every empty export | Built only for a CSV header with cell columns. An empty JSON Lines file must import anyway, because other programs write those. |
+
+`TruncatedExportTest` cuts exports at every character. Only an empty JSON Lines file passes.
+
+## Rows in parts
+
+A row above 16 MiB was sent as independent mutations, so a rejected record stored some cells. Refusing such rows would make exports unrestorable.
+Only timestamps make a server refuse a part that the client has validated. Sending the cells with the lowest and highest timestamps first fails when both have 9 MiB.
+So the first mutation puts two empty values with those timestamps into one column, and then replaces them with that column's real cell. The other parts follow one at a time.
+
 ## Records that a user adds
 
 A record typed into an export has no metadata, so its counter became text again: 12500000 plus 1 gave 3544954337777168433.

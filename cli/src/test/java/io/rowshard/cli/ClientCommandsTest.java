@@ -185,7 +185,7 @@ final class ClientCommandsTest {
   @ValueSource(
       strings = {
         CLEAN_CSV,
-        "Trips, January 2026, Oslo\n" + CLEAN_CSV,
+        "Trips, January 2026\n" + CLEAN_CSV,
         ",key,city,note\n0,t1,Zürich,\"a,b\"\n1,t2,Oslo,\n",
         "\uFEFFsep=;\nFleet report;;\n\n Key ;city;note;\nt1;Zürich;a,b;\n;;;\nt2;Oslo;;\n",
         "note\tkey\tcity\r\"a,b\"\tt1\tZürich\r\tt2\tOslo",
@@ -333,9 +333,9 @@ final class ClientCommandsTest {
     runSuccessfully("put", table, "r", "a=", "b=x;=1+1;y", "c=3", "--timestamp=5");
 
     assertThat(runSuccessfully("export", table, "-", "--format=csv", "--columns=c"))
-        .isEqualTo("key,c,_rowshard\r\nr,3,timestamp=5\r\n");
+        .isEqualTo("key,c,_rowshard\r\nr,3,first=true&timestamp=5&last=true\r\n");
     assertThat(runSuccessfully("export", table, "-", "--format=csv", "--columns=b,a"))
-        .isEqualTo("key,b,a,_rowshard\r\nr,x;'=1+1;y,,empty=a&escaping=all&timestamp=5\r\n");
+        .isEqualTo("key,b,a,_rowshard\r\nr,x;'=1+1;y,,first=true&empty=a&escaping=all&timestamp=5&last=true\r\n");
   }
 
   @Test
@@ -358,7 +358,7 @@ final class ClientCommandsTest {
     Path input =
         writeFile(
             "large.jsonl",
-            "{\"key\":\"r\",\"a\":\"%s\",\"b\":\"%s\",\"_rowshard\":\"value-encoding=hex&timestamp=5\"}\n"
+            "{\"key\":\"r\",\"a\":\"%s\",\"b\":\"%s\",\"_rowshard\":\"first=true&value-encoding=hex&timestamp=5&last=true\"}\n"
                 .formatted(value, value));
     Path output = directory.resolve("large-export.jsonl");
 

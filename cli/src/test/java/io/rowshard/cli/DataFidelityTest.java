@@ -10,6 +10,8 @@ import io.rowshard.client.Row;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.TableOptions;
 import java.io.IOException;
+import java.io.InputStream;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -155,25 +157,54 @@ final class DataFidelityTest {
     expectExitCode(0, "get", table, "r");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A row above 16 MiB is written in several mutations",
-      withExceptions = MultipleFailuresError.class)
-  void rejectedRecordAbove16MibStoresNoCell() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"10.a,has already expired", "10.b,has already expired", "99999999999999.a,ahead", "99999999999999.b,ahead"})
+  void rejectedRecordAbove16MibStoresNoCell(String cellTimestamp, String expectedCause) throws IOException {
     expectExitCode(0, "table", "alter", table, "--time-to-live=1d", "--yes");
     String value = "x".repeat(9 << 20);
     Path file =
         Files.writeString(
             directory.resolve("large.csv"),
-            "key,a,b,_rowshard\nr,%s,%s,timestamp=%d&cell-timestamp=10.b\n"
-                .formatted(value, value, System.currentTimeMillis()));
+            "key,a,b,_rowshard\nr,%s,%s,timestamp=%d&cell-timestamp=%s\n"
+                .formatted(value, value, System.currentTimeMillis(), cellTimestamp));
 
-    assertThat(expectExitCode(4, "import", table, file).error()).contains("has already expired");
+    assertThat(expectExitCode(4, "import", table, file).error()).contains(expectedCause);
 
-    try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
-      Optional<Row> row = client.get(table, new byte[] {'r'});
-      assertSoftly(softly -> softly.assertThat(row).isEmpty());
+    expectExitCode(3, "get", table, "r");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void truncatedExportIsImportedOnlyWithAFlag(String format) throws IOException {
+    expectExitCode(0, "put", table, "r", "a=1");
+    expectExitCode(0, "put", table, "s", "a=2");
+    String export = expectExitCode(0, "export", table, "-", "--format=" + format).output();
+    String truncated = export.substring(0, export.strip().lastIndexOf('\n') + 1);
+    Path file = Files.writeString(directory.resolve(table + "." + format), truncated);
+    expectExitCode(0, "delete", table, "r");
+
+    assertThat(expectExitCode(1, "import", table, file).error()).contains("may be truncated", "0 records were imported");
+    expectExitCode(3, "get", table, "r");
+
+    InputStream originalInput = System.in;
+    try (InputStream pipe = Files.newInputStream(file)) {
+      System.setIn(pipe);
+      assertThat(expectExitCode(1, "import", table, "-", "--format=" + format).error())
+          .contains("may be truncated", "1 records were imported");
+    } finally {
+      System.setIn(originalInput);
     }
+    assertThat(expectExitCode(0, "import", table, file, "--allow-partial").output())
+        .isEqualTo("imported 1 rows\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"csv,--columns=a", "csv,--raw", "jsonl,--columns=a"})
+  void emptyExportIsImported(String format, String flag) {
+    Path file = directory.resolve(table + "." + format);
+    expectExitCode(0, "export", table, file, flag);
+
+    assertThat(expectExitCode(0, "import", table, file).output()).isEqualTo("imported 0 rows\n");
   }
 
   @Test
@@ -198,7 +229,7 @@ final class DataFidelityTest {
     expectExitCode(0, "import", table, Files.writeString(directory.resolve("wide.jsonl"), record));
 
     assertThat(expectExitCode(0, "export", table, "-", "--format=jsonl").output())
-        .isEqualTo(record);
+        .isEqualTo(record.replace("timestamp=10", "first=true&timestamp=10&last=true"));
   }
 
   @ParameterizedTest

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first record of a CSV file that names the key column or the metadata column, which also
@@ -31,7 +32,10 @@ import org.apache.commons.csv.CSVRecord;
  */
 record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> fields, int keyIndex) {
   private static final int SEARCH_LINE_COUNT = 20;
-  private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is(FileOptions.BYTE_ORDER_MARK);
+
+  /** Inside a file, a byte order mark also keeps the parser from removing the quotes after it. */
+  private static final CharMatcher NAME_PADDING =
+      CharMatcher.whitespace().or(CharMatcher.anyOf(FileOptions.BYTE_ORDER_MARK + "\"")).precomputed();
 
   /** Finds the header in {@code prefix}, the start of a file. */
   static CsvHeader find(
@@ -72,112 +76,54 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
     // Of several delimiters that fit one line, this returns the preferred one.
     CsvHeader header =
         Collections.min(candidates, Comparator.comparingInt(CsvHeader::getLineNumber));
-    header.checkTitles(prefix, options.keyColumn);
+    header.checkTitles(options.keyColumn);
     return header;
   }
 
   /** If the real header lacks the key column, a record with that name as a value can be found. */
-  private void checkTitles(String prefix, String keyColumn) throws IOException {
+  private void checkTitles(String keyColumn) throws IOException {
     int index =
         Iterables.indexOf(
             titles,
             title ->
                 title.size() == fields.size() && title.stream().skip(1).noneMatch(String::isBlank));
-    // In a title's text, a space follows each comma.
-    boolean isText =
-        index >= 0
-            && prefix
-                .lines()
-                .skip(index)
-                .limit(1)
-                .anyMatch(line -> line.contains(getDelimiter() + " "));
-    if (index >= 0 && !isText && !hasMetadata(fields)) {
+    if (index >= 0 && !hasMetadata(fields)) {
       throw new IOException(
           "line %d has a value in every column, and line %d is the first with '%s', so either may be the header; name the key's column with --key-column, or delete the lines above the header"
               .formatted(index + 1, getLineNumber(), keyColumn));
     }
   }
 
+  /** Returns whether {@code record} is this header again, as in concatenated files. */
+  boolean isRepeatedBy(List<String> record) {
+    if (record.size() != fields.size()) {
+      return false;
+    }
+    for (int index = 0; index < fields.size(); index++) {
+      if (!trimName(record.get(index)).equals(trimName(fields.get(index)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
-   * Returns whether {@code record} looks like a different header: that of a concatenated file, or,
-   * if {@code previousRecord} is empty, the real one below a title that contains the key column's
-   * name.
+   * Returns the first value of {@code record} that would identify a header, or null. That is the
+   * name of the key column or of the metadata column.
    */
-  boolean isReplacedBy(List<String> record, List<String> previousRecord) {
-    boolean isExport = hasMetadata(fields);
-    if (isExport
-        ? !RecordMetadata.isField(record.get(record.size() - 1))
-        : record.stream().noneMatch(this::endsWithKeyColumn)) {
-      return false;
+  @Nullable String findIdentifyingName(List<String> record) {
+    String keyName = keyIndex < 0 ? "" : trimName(fields.get(keyIndex));
+    for (String value : record) {
+      String name = trimName(value);
+      if (!name.isEmpty() && (name.equalsIgnoreCase(keyName) || RecordMetadata.isField(name))) {
+        return name;
+      }
     }
-    List<String> names = Lists.transform(record, BYTE_ORDER_MARK::trimLeadingFrom);
-    if (names.equals(fields)) {
-      return false;
-    }
-    if (isExport) {
-      return RecordMetadata.isField(fields.get(fields.size() - 1));
-    }
-    if (sharesNamesInAnyCase(names)) {
-      return true;
-    }
-    Set<String> sharedNames = new HashSet<>(names);
-    sharedNames.retainAll(new HashSet<>(fields));
-    sharedNames.remove("");
-    int nameIndex = names.indexOf(fields.get(keyIndex));
-    if (nameIndex < 0) {
-      return false;
-    }
-    boolean mayFollowTitle =
-        previousRecord.isEmpty() && !fields.get(keyIndex).isEmpty() && !containsNumber(names);
-    return sharedNames.size() > 1
-        || (isAmbiguous(names) && containsNumber(previousRecord))
-        || (mayFollowTitle && (nameIndex != keyIndex || names.size() > fields.size()))
-        || (nameIndex == keyIndex && !names.get(0).equals(record.get(0)));
+    return null;
   }
 
-  private boolean endsWithKeyColumn(String value) {
-    String name = fields.get(keyIndex);
-    return value.regionMatches(
-        /* ignoreCase= */ true, value.length() - name.length(), name, 0, name.length());
-  }
-
-  /** Returns whether a record has the key column's name and another one, but is no repetition. */
-  private boolean sharesNamesInAnyCase(List<String> record) {
-    Set<String> sharedNames = new HashSet<>(Lists.transform(record, CsvHeader::foldCase));
-    sharedNames.retainAll(new HashSet<>(Lists.transform(fields, CsvHeader::foldCase)));
-    sharedNames.remove("");
-    return sharedNames.size() > 1
-        && sharedNames.contains(foldCase(fields.get(keyIndex)))
-        && hasNewName(record)
-        && !(keyIndex < record.size() && Doubles.tryParse(record.get(keyIndex)) != null);
-  }
-
-  private static String foldCase(String name) {
-    return name.toLowerCase(Locale.ROOT);
-  }
-
-  /** Returns whether {@code record} may be a different header, or text with the same key field. */
-  boolean isAmbiguous(List<String> record) {
-    return keyIndex >= 0
-        && keyIndex < record.size()
-        && record.get(keyIndex).equals(fields.get(keyIndex))
-        && !fields.get(keyIndex).isEmpty()
-        && !hasMetadata(fields)
-        && hasNewName(record)
-        && !containsNumber(record);
-  }
-
-  private boolean hasNewName(List<String> record) {
-    return IntStream.range(0, record.size()).anyMatch(i -> isNewName(record.get(i), i));
-  }
-
-  private boolean isNewName(String value, int index) {
-    return !value.isEmpty()
-        && (index >= fields.size() || !value.equalsIgnoreCase(fields.get(index)));
-  }
-
-  private static boolean containsNumber(List<String> record) {
-    return record.stream().anyMatch(value -> Doubles.tryParse(value) != null);
+  private static String trimName(String value) {
+    return NAME_PADDING.trimFrom(value);
   }
 
   static boolean hasMetadata(List<String> fields) {
@@ -191,17 +137,6 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
       }
     }
     return true;
-  }
-
-  /** Returns whether each value is its column's name, as where two files were concatenated. */
-  static boolean isRepeatedBy(Map<String, String> values) {
-    for (Map.Entry<String, String> entry : values.entrySet()) {
-      String value = BYTE_ORDER_MARK.trimLeadingFrom(entry.getValue());
-      if (!entry.getKey().equalsIgnoreCase(value)) {
-        return false;
-      }
-    }
-    return values.size() > 1;
   }
 
   int getLineNumber() {

@@ -26,9 +26,16 @@ final class CsvReadOptions {
   @Option(
       names = "--legacy-export",
       description =
-          "Reads a CSV file without _rowshard as an export of an earlier release: removes the"
-              + " apostrophe before a formula, and accepts quoted line breaks.")
+          "Reads a CSV file without _rowshard as an export of an earlier release or with --plain:"
+              + " removes the apostrophe before a formula, and accepts quoted line breaks.")
   boolean isLegacyExport;
+
+  @Option(
+      names = "--single-header",
+      description =
+          "Reads a CSV line that contains the key column's name as a record. By default, such a"
+              + " line stops the import, because it may be another header.")
+  boolean hasSingleHeader;
 
   /** Returns whether export's conventions apply to the file with this {@code header}. */
   boolean isExport(List<String> header) {

@@ -45,6 +45,8 @@ final class CsvRecordReader implements RecordReader {
 
   private static final int FIELD_OVERHEAD_BYTES = 48;
 
+  private final ExportMarks marks = new ExportMarks();
+  private final boolean hasSingleHeader;
   private final boolean checksLineBreaks;
   private final FormulaEscaping defaultEscaping;
   private final PrintWriter warnings;
@@ -62,13 +64,13 @@ final class CsvRecordReader implements RecordReader {
   private final int metadataIndex;
 
   private boolean warnsOfApostrophes;
-  private boolean warnsOfAmbiguousHeaders = true;
-  private List<String> previousRecord = List.of();
+  private boolean hasRecords;
 
   CsvRecordReader(
       BufferedReader source, FileOptions options, CsvReadOptions readOptions, PrintWriter warnings)
       throws IOException {
     this.warnings = warnings;
+    hasSingleHeader = readOptions.hasSingleHeader;
     RecordReader.skipByteOrderMark(source);
     CSVFormat baseFormat =
         CSVFormat.RFC4180.builder().setIgnoreSurroundingSpaces(!options.isRaw).get();
@@ -118,27 +120,35 @@ final class CsvRecordReader implements RecordReader {
       if (fields == null) {
         return null;
       }
-      if (header.isReplacedBy(fields, previousRecord)) {
-        throw new IOException(
-            "line %d may be a header with different columns; import concatenated files separately, delete a title that has the key column's name, or import that record from JSON Lines"
-                .formatted(lineNumber));
+      if (CsvHeader.isBlank(fields)) {
+        continue;
       }
-      if (warnsOfAmbiguousHeaders && header.isAmbiguous(fields)) {
-        warnsOfAmbiguousHeaders = false;
-        warnings.println(
-            "warning: line %d may be a header, because its key is the key column's name; it and all later lines are read as records with the columns of line %d (further cases are not listed)"
-                .formatted(lineNumber, header.getLineNumber()));
+      if (header.isRepeatedBy(fields)) {
+        warnings.println("skipped line " + lineNumber + ", which repeats the header");
+        continue;
       }
-      if (!CsvHeader.isBlank(fields)) {
-        previousRecord = fields;
-        return new Line(lineNumber, fields);
+      Line line = new Line(lineNumber, fields);
+      line.checkIsNotHeader();
+      hasRecords = true;
+      marks.countMarks(line.getMetadataText());
+      if (!line.isEmptyExport()) {
+        return line;
       }
     }
   }
 
   @Override
+  public @Nullable String findTruncation() {
+    // Export writes no record only below a header of the key column and the metadata column.
+    boolean expectsRecords =
+        metadataIndex < 0 ? input.hasEndedInsideLine() : header.fields().size() > 2;
+    return expectsRecords && !hasRecords ? "no record follows the header" : marks.findTruncation();
+  }
+
+  @Override
   public @Nullable InputRecord skipToMetadata() throws IOException {
-    return metadataIndex < 0 ? null : readRecord();
+    // Without the metadata column, the first record settles findTruncation.
+    return metadataIndex < 0 && hasRecords ? null : readRecord();
   }
 
   @Override
@@ -281,6 +291,9 @@ final class CsvRecordReader implements RecordReader {
 
     @Override
     public FileRecord parseFields() {
+      checkArgument(
+          !mayBeTruncated(),
+          "the file ends inside this record, so it may be truncated; if the record is complete, end it with a line break");
       RecordMetadata metadata = RecordMetadata.parse(getMetadataText());
       if (checksLineBreaks) {
         checkLineBreaks();
@@ -304,13 +317,6 @@ final class CsvRecordReader implements RecordReader {
         }
       }
       metadata.emptyColumns.forEach(column -> values.putIfAbsent(column, ""));
-      checkArgument(
-          metadata.escaping != null || !CsvHeader.isRepeatedBy(values),
-          "the line repeats the header");
-      checkArgument(
-          !mayBeTruncated(),
-          "the file ends before this record's field %s, so it may be truncated; if the record is complete, end it with a line break",
-          RecordMetadata.FIELD);
       return new FileRecord(values, metadata);
     }
 
@@ -336,8 +342,10 @@ final class CsvRecordReader implements RecordReader {
         texts.add("");
       }
       // The rejected line gets a line break and metadata, so only this property shows the defect.
-      String metadataText =
-          mayBeTruncated() ? RecordMetadata.TRUNCATED_PROPERTY : getMetadataText();
+      String metadataText = ExportMarks.removeMarks(getMetadataText());
+      if (mayBeTruncated()) {
+        metadataText = RecordMetadata.TRUNCATED_PROPERTY + (metadataText.isEmpty() ? "" : "&" + metadataText);
+      }
       texts.set(metadataIndex, metadataCompleter.apply(metadataText));
       return formatLine(reason, texts);
     }
@@ -349,7 +357,26 @@ final class CsvRecordReader implements RecordReader {
     private boolean mayBeTruncated() {
       return isUnterminated
           && metadataIndex == header.fields().size() - 1
-          && getMetadataText().isEmpty();
+          && (getMetadataText().isEmpty() || marks.isLastRecordMissing());
+    }
+
+    private boolean isEmptyExport() {
+      return getMetadataText().equals(ExportMarks.EMPTY_EXPORT)
+          && CsvHeader.isBlank(fields.subList(0, metadataIndex));
+    }
+
+    /** A line is a record if its metadata field is empty or has a property, which no name has. */
+    private void checkIsNotHeader() throws IOException {
+      boolean hasMetadataField =
+          metadataIndex >= 0
+              && metadataIndex < fields.size()
+              && (getMetadataText().isEmpty() || getMetadataText().contains("="));
+      String name = hasSingleHeader || hasMetadataField ? null : header.findIdentifyingName(fields);
+      if (name != null) {
+        throw new IOException(
+            "line %d contains '%s', so it may be a header with other columns than line %d; import concatenated files separately, delete a title that contains that name, or pass --single-header if the line is a record"
+                .formatted(lineNumber, name, header.getLineNumber()));
+      }
     }
 
     private void checkLineBreaks() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -95,15 +96,22 @@ final class CsvRecordWriter implements RecordWriter {
         record.metadata().escaping == null ? defaultEscaping : explicitEscaping);
   }
 
+  /** A header without cell columns already shows that there are no rows. */
+  @Override
+  public void writeEmptyExport() throws IOException {
+    if (!isPlain && header.size() > 1) {
+      writeLine(Collections.nCopies(header.size(), ""), ExportMarks.EMPTY_EXPORT, defaultEscaping);
+    }
+  }
+
   /** Adds what only CSV needs to the metadata of {@code record}, and returns its text. */
   private String completeMetadata(FileRecord record) {
     RecordMetadata metadata = record.metadata();
     Map<String, String> fields = record.fields();
-    // Naming the escaping also distinguishes a record from a blank line and from a repeated header.
+    // Naming the escaping also distinguishes a record from a blank line.
     boolean isExplicit =
         headerNeedsExplicitEscaping
             || CsvHeader.isBlank(fields.values())
-            || CsvHeader.isRepeatedBy(fields)
             || (!options.isRaw && FormulaEscaping.isUnsafeAsFirstField(getKey(record)));
     for (Map.Entry<String, String> field : fields.entrySet()) {
       String text = field.getValue();

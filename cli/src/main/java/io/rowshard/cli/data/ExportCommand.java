@@ -3,6 +3,7 @@ package io.rowshard.cli.data;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterators;
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowScanner;
@@ -86,12 +87,15 @@ public final class ExportCommand extends FileCommand {
               : new JsonRecordWriter(writer, isPlain);
       Progress progress = new Progress(output.getErrorWriter(), "exported", "rows");
       try (RowScanner scanner = interval.openScanner(client, table, keys, createReadOptions())) {
-        for (Row row : scanner) {
-          FileRecord record = encoder.encodeRow(row);
-          record.fields().keySet().forEach(unseenColumns::remove);
-          records.writeRecord(record);
-          progress.incrementCount();
-        }
+        records.writeExport(
+            Iterators.transform(
+                scanner.iterator(),
+                row -> {
+                  FileRecord record = encoder.encodeRow(row);
+                  record.fields().keySet().forEach(unseenColumns::remove);
+                  progress.incrementCount();
+                  return record;
+                }));
       }
       for (String column : unseenColumns) {
         output.getErrorWriter().println("warning: no exported row has the column '" + column + "'");

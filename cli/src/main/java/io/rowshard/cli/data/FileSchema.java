@@ -74,7 +74,7 @@ final class FileSchema {
 
   /** Returns the metadata field {@code text} of a rejected record, so that it needs no flags. */
   String completeRejectedMetadata(String text) {
-    if (text.equals(RecordMetadata.TRUNCATED_PROPERTY)) {
+    if (text.startsWith(RecordMetadata.TRUNCATED_PROPERTY)) {
       // Only the last record can be truncated, and it has the layout of the one before it.
       text = lastMetadata.copyLayout().mergeInto(text);
     }

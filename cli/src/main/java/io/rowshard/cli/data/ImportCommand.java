@@ -56,6 +56,11 @@ public final class ImportCommand extends FileCommand {
           "Gives the cells of an export the current time, which restarts their time to live.")
   private boolean resetsTimestamps;
 
+  @Option(
+      names = "--allow-partial",
+      description = "Imports an export that lacks its last record, such as a filtered one.")
+  private boolean allowsPartial;
+
   @Mixin private CsvReadOptions csvOptions = new CsvReadOptions();
 
   private final Set<String> unseenCounters = new LinkedHashSet<>();
@@ -102,10 +107,21 @@ public final class ImportCommand extends FileCommand {
     FileSchema schema = new FileSchema(decoder);
     if (!options.isStandardStream() && Files.isRegularFile(options.file)) {
       try (BufferedReader source = openSource()) {
-        schema.scanFile(createReader(source, new PrintWriter(Writer.nullWriter())));
+        RecordReader reader = createReader(source, new PrintWriter(Writer.nullWriter()));
+        schema.scanFile(reader);
+        checkComplete(reader, /* importedCount= */ 0);
       }
     }
     return schema;
+  }
+
+  private void checkComplete(RecordReader reader, long importedCount) throws IOException {
+    String truncation = reader.findTruncation();
+    if (truncation != null && !allowsPartial) {
+      throw new IOException(
+          "the input may be truncated, because %s; %d records were imported. Copy or export it again, or pass --allow-partial if records were removed on purpose"
+              .formatted(truncation, importedCount));
+    }
   }
 
   private int importRecords(RecordReader reader, Path rejects) throws IOException {
@@ -134,6 +150,7 @@ public final class ImportCommand extends FileCommand {
             rejects,
             output.getErrorWriter())) {
       importer.importRecords();
+      checkComplete(reader, importer.getImportedCount());
       printWarnings();
       if (importer.getRejectedCount() == 0 && Files.isRegularFile(rejects)) {
         output

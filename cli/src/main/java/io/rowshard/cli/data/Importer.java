@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.rowshard.cli.data.RecordReader.InputRecord;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Mutation;
+import io.rowshard.client.RowKeys;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.WriteException;
 import io.rowshard.protocol.Keys;
@@ -117,12 +118,26 @@ final class Importer implements Closeable {
     }
     byte[] key = puts.get(0).getRowKey();
     long sizeBytes = record.getMemoryBytes() + key.length + RECORD_OVERHEAD_BYTES;
-    CompletableFuture<?> outcome = null;
-    for (Mutation put : puts) {
-      CompletableFuture<?> write = client.write(put);
-      outcome = outcome == null ? write : CompletableFuture.allOf(outcome, write);
+    CompletableFuture<?> outcome = client.write(puts.get(0));
+    if (puts.size() > 1 && outcome.handle((result, failure) -> failure == null).join()) {
+      writeRemainingParts(record, puts.subList(1, puts.size()));
     }
-    return new PendingRecord(record, key, requireNonNull(outcome), sizeBytes);
+    return new PendingRecord(record, key, outcome, sizeBytes);
+  }
+
+  /** The row's first part is saved, so a failure cannot be reported as a rejected record. */
+  private void writeRemainingParts(InputRecord record, List<Mutation> parts) throws IOException {
+    for (Mutation part : parts) {
+      try {
+        client.write(part).join();
+      } catch (CompletionException e) {
+        Throwable cause = requireNonNull(e.getCause());
+        throw new IOException(
+            "line %d: row %s exceeds the limits of one mutation and is only partly written, so import it again: %s"
+                .formatted(record.getLineNumber(), RowKeys.abbreviate(part.getRowKey()), cause.getMessage()),
+            cause);
+      }
+    }
   }
 
   private void finishOldest() throws IOException {

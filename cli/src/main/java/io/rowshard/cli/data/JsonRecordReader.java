@@ -15,6 +15,8 @@ import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads JSON Lines. A value other than a string is kept exactly as written; null means no cell. */
@@ -27,6 +29,10 @@ final class JsonRecordReader implements RecordReader {
               StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
           .build();
 
+  private static final Pattern METADATA_FIELD =
+      Pattern.compile("(\"" + RecordMetadata.FIELD + "\"\\s*+:\\s*+\")([^\"]*+)");
+
+  private final ExportMarks marks = new ExportMarks();
   private final BufferedReader reader;
   private final String keyField;
   private long lineNumber;
@@ -57,7 +63,12 @@ final class JsonRecordReader implements RecordReader {
                 + " starts a JSON array or a multi-line object, but JSON Lines has one object on each line; convert it with jq -c");
       }
       isFirstRecord = false;
-      return new Line(lineNumber, line);
+      Line record = new Line(lineNumber, line);
+      // Spares most lines a second parse.
+      if (line.contains("true")) {
+        marks.countMarks(record.readMetadataText());
+      }
+      return record;
     }
     return null;
   }
@@ -69,6 +80,11 @@ final class JsonRecordReader implements RecordReader {
       line = readRecord();
     }
     return line;
+  }
+
+  @Override
+  public @Nullable String findTruncation() {
+    return marks.findTruncation();
   }
 
   @Override
@@ -114,6 +130,21 @@ final class JsonRecordReader implements RecordReader {
       }
     }
 
+    /** Returns the metadata field, which is empty if the line is invalid before its end. */
+    private String readMetadataText() throws IOException {
+      try (JsonParser parser = FACTORY.createParser(text)) {
+        parser.nextToken();
+        for (String name; (name = parser.nextFieldName()) != null; parser.skipChildren()) {
+          if (parser.nextToken() == JsonToken.VALUE_STRING && RecordMetadata.isField(name)) {
+            return parser.getText();
+          }
+        }
+        return "";
+      } catch (JsonProcessingException e) {
+        return "";
+      }
+    }
+
     private String readValue(JsonParser parser) throws IOException {
       if (parser.currentToken().isScalarValue()) {
         return parser.getText();
@@ -130,7 +161,12 @@ final class JsonRecordReader implements RecordReader {
 
     @Override
     public String formatRejection(String reason, UnaryOperator<String> metadataCompleter) {
-      return Output.formatJson(Output.createObject(ERROR_FIELD, reason, "_input", text)) + "\n";
+      String input =
+          METADATA_FIELD
+              .matcher(text)
+              .replaceAll(
+                  field -> Matcher.quoteReplacement(field.group(1) + ExportMarks.removeMarks(field.group(2))));
+      return Output.formatJson(Output.createObject(ERROR_FIELD, reason, "_input", input)) + "\n";
     }
   }
 }

@@ -45,6 +45,11 @@ final class RecordMetadata {
 
   final Map<String, Long> cellTimestampsMillis = new LinkedHashMap<>();
 
+  /** Only export sets these. On import, {@link ExportMarks} counts them in the field's text. */
+  boolean isFirst;
+
+  boolean isLast;
+
   static boolean isField(String name) {
     return name.equalsIgnoreCase(FIELD);
   }
@@ -55,6 +60,9 @@ final class RecordMetadata {
       return metadata;
     }
     for (String property : Splitter.on('&').split(text)) {
+      if (ExportMarks.isMark(property)) {
+        continue;
+      }
       checkArgument(
           !property.equals(TRUNCATED_PROPERTY),
           "an earlier file ended inside this record, so it may be truncated; complete it, and remove '%s' and its '&' from the field %s",
@@ -101,6 +109,9 @@ final class RecordMetadata {
   /** Returns the text of the metadata field, which is empty if no property is set. */
   String format() {
     StringJoiner query = new StringJoiner("&");
+    if (isFirst) {
+      query.add(ExportMarks.FIRST);
+    }
     addProperty(query, "key-column", keyColumn);
     addProperty(query, "key-encoding", keyEncoding);
     addProperty(query, "column-encoding", columnEncoding);
@@ -111,6 +122,9 @@ final class RecordMetadata {
     addProperty(query, "timestamp", timestampMillis);
     cellTimestampsMillis.forEach(
         (column, millis) -> addProperty(query, "cell-timestamp", millis + "." + column));
+    if (isLast) {
+      query.add(ExportMarks.LAST);
+    }
     return query.toString();
   }
 

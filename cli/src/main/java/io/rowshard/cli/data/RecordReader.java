@@ -34,6 +34,9 @@ interface RecordReader {
   /** Returns the next record that may have metadata, or null if none follows. */
   @Nullable InputRecord skipToMetadata() throws IOException;
 
+  /** Returns why the input is an incomplete export, or null. Call it after the last record. */
+  @Nullable String findTruncation();
+
   /** Returns the name of the key column as the file spells it. */
   String getKeyField();
 

@@ -10,6 +10,7 @@ import io.rowshard.client.RowMutations;
 import io.rowshard.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 
 /**
@@ -32,6 +33,9 @@ record RowDecoder(
 
   /** An upper bound on the length prefixes of an encoded cell. */
   private static final int CELL_OVERHEAD_BYTES = 16;
+
+  /** A replacement has two steps for each column. */
+  private static final int MAX_REPLACED_COLUMN_COUNT = Limits.MAX_EVALUATED_COLUMN_COUNT / 2;
 
   /** Leaves space for the row key and the mutation's header. */
   private static final int MAX_PUT_BYTES = Limits.MAX_MUTATION_BYTES - 2 * Limits.MAX_ROW_KEY_BYTES;
@@ -56,7 +60,10 @@ record RowDecoder(
     return metadata;
   }
 
-  /** Returns one mutation, or several if the row exceeds the limits of one. */
+  /**
+   * Returns one mutation, or several if the row exceeds the limits of one. If the record is
+   * invalid, the first of them is refused.
+   */
   List<Mutation> decodeRecord(FileRecord record) {
     RecordMetadata metadata = record.metadata();
     Layout layout = getLayout(metadata);
@@ -73,6 +80,7 @@ record RowDecoder(
     List<Put> puts = new ArrayList<>(1);
     Put put = new Put(table, key);
     int putBytes = 0;
+    LongSummaryStatistics timestampsMillis = new LongSummaryStatistics();
     for (Map.Entry<String, String> field : record.fields().entrySet()) {
       String column = field.getKey();
       if (column.equals(keyField)) {
@@ -85,8 +93,7 @@ record RowDecoder(
       checkLength("value", column, value, Limits.MAX_CELL_BYTES);
       int cellBytes = value.length + stepsPerCell * (name.length + CELL_OVERHEAD_BYTES);
       if (putBytes + cellBytes > MAX_PUT_BYTES
-          || (rowMillis != null
-              && put.getColumnCount() == Limits.MAX_EVALUATED_COLUMN_COUNT / stepsPerCell)) {
+          || (rowMillis != null && put.getColumnCount() == MAX_REPLACED_COLUMN_COUNT)) {
         puts.add(put);
         put = new Put(table, key);
         putBytes = 0;
@@ -94,21 +101,46 @@ record RowDecoder(
       if (rowMillis == null) {
         put.add(name, value);
       } else {
-        put.add(name, metadata.cellTimestampsMillis.getOrDefault(column, rowMillis), value);
+        long cellMillis = metadata.cellTimestampsMillis.getOrDefault(column, rowMillis);
+        timestampsMillis.accept(cellMillis);
+        put.add(name, cellMillis, value);
       }
       putBytes += cellBytes;
     }
     puts.add(put);
-    return puts.stream().map(each -> rowMillis == null ? each : createReplacement(each)).toList();
+    if (rowMillis == null) {
+      return List.copyOf(puts);
+    }
+    List<Mutation> mutations = new ArrayList<>(puts.size() + 1);
+    if (puts.size() > 1) {
+      mutations.add(createFirstPart(put, timestampsMillis));
+    }
+    puts.forEach(each -> mutations.add(addReplacement(new RowMutations(table, key), each)));
+    return mutations;
+  }
+
+  /**
+   * Returns a mutation that stores the first cell of {@code put}, unless the server refuses the
+   * row's lowest or highest timestamp. The cells that have those may not fit one mutation, so it
+   * puts empty values with them, which its later steps replace.
+   */
+  private Mutation createFirstPart(Put put, LongSummaryStatistics timestampsMillis) {
+    byte[] key = put.getRowKey();
+    byte[] column = put.getColumn(0);
+    return addReplacement(
+        new RowMutations(table, key)
+            .add(new Put(table, key).add(column, timestampsMillis.getMin(), new byte[0]))
+            .add(new Put(table, key).add(column, timestampsMillis.getMax(), new byte[0])),
+        new Put(table, key).add(column, put.getTimestamp(0), put.getValue(0)));
   }
 
   /** A put with timestamps would have no effect on newer cells, so they are deleted first. */
-  private Mutation createReplacement(Put put) {
+  private Mutation addReplacement(RowMutations target, Put put) {
     Delete delete = new Delete(table, put.getRowKey());
     for (int index = 0; index < put.getColumnCount(); index++) {
       delete.add(put.getColumn(index));
     }
-    return new RowMutations(table, put.getRowKey()).add(delete).add(put);
+    return target.add(delete).add(put);
   }
 
   private static void checkLength(String subject, String column, byte[] bytes, int maxBytes) {

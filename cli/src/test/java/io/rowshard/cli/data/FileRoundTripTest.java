@@ -110,7 +110,7 @@ final class FileRoundTripTest {
             + "\r\n"
             + format.format(expectedFields.values().toArray());
 
-    RecordReader reader = openCsv(csv);
+    RecordReader reader = openCsvWithSingleHeader(csv);
     InputRecord record = requireNonNull(reader.readRecord());
     String rejects =
         reader.formatRejectionHeader() + record.formatRejection("cause", metadata -> metadata);
@@ -142,6 +142,13 @@ final class FileRoundTripTest {
         "key,fuel\na,1\n\ufeffkey,speed\nb,3",
         "key,fuel,speed\na,1,2\nspeed,key,fuel\n3,b,4",
         "key,fuel\na,1\nkey,speed\nb,3",
+        "key,fuel\na,1\nkey,2026\nb,3",
+        "key,fuel\na,1\nkey\nb,3",
+        "key,fuel\na,1\n\ufeff\"key\",speed\nb,3",
+        "key,fuel,_rowshard\na,1,\nkey,speed\nb,3",
+        "key,fuel,_rowshard\na,1,\nkey,speed,weight\nb,3,4",
+        "key,city\na,Oslo\nkey,driver\nb,none",
+        "Sorted by,key\n\ncity,key\nOslo,a",
         "key,debit,credit\na,1,2\nKey,credit,debit\nb,3,4",
         "key,debit,credit,2025\na,1,2,3\ncredit,Key,debit,2026\n3,b,4,5",
         "key,debit,credit,2025\na,1,2,3\nKey,credit,debit,2026\nb,3,4,5",
@@ -150,38 +157,22 @@ final class FileRoundTripTest {
   void differentSecondHeaderStopsTheImport(String csv) {
     assertThatIOException()
         .isThrownBy(() -> readRows(openCsv(csv)))
-        .withMessageContaining("line 3 may be a header with different columns");
+        .withMessageMatching("line 3 contains .*may be a header with other columns.*--single-header.*");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"key,N", "key", "key,"})
-  void partlyRepeatedHeaderDoesNotStopTheImport(String line) throws IOException {
-    RecordReader reader = openCsv("key,n\na,1\n" + line + "\nb,2");
-    reader.readRecord();
-    InputRecord repeatedHeader = reader.readRecord();
-
-    assertThat(readRows(reader)).extracting(Row::getKey).containsExactly("b".getBytes(UTF_8));
-    assertThat(repeatedHeader).isNotNull();
+  @ValueSource(strings = {"key,n", "\ufeffkey, n", "\ufeff\"key\",\"n\""})
+  void repeatedHeaderIsSkipped(String line) throws IOException {
+    assertThat(readRows(openCsv("key,n\na,1\n" + line + "\nb,2")))
+        .extracting(row -> new String(row.getKey(), UTF_8))
+        .containsExactly("a", "b");
   }
 
   @Test
-  void recordsMayContainNamesOfTheHeader() throws IOException {
-    assertThat(readRows(openCsv("key,name,type\nkey,a,b\nid,key,text"))).hasSize(2);
-    assertThat(readRows(openCsv("key,kind,name\n1,key,door"))).hasSize(1);
-    assertThat(readRows(openCsv("key,name,type\n2,Name,Key"))).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"key,city\na,Oslo\nkey,driver\nb,none", "Sorted by,key\n\ncity,key\nOslo,a"})
-  void textRecordWithTheKeyColumnsNameIsReportedAsAmbiguous(String csv) throws IOException {
-    StringWriter warnings = new StringWriter();
-
-    readRows(
-        new CsvRecordReader(
-            openText(csv), new FileOptions(), new CsvReadOptions(), new PrintWriter(warnings)));
-
-    assertThat(warnings.toString()).contains("line 3 may be a header");
+  void recordsMayContainTheKeyColumnsNameWithAFlagOrMetadata() throws IOException {
+    assertThat(readRows(openCsvWithSingleHeader("key,name,type\nkey,a,b\nid,key,text\n2,Name,Key")))
+        .hasSize(3);
+    assertThat(readRows(openCsv("key,n,_rowshard\nkey,n,\nkey,_rowshard,timestamp=5\n"))).hasSize(2);
   }
 
   @Test
@@ -239,10 +230,11 @@ final class FileRoundTripTest {
     assertThat(readRows(reader)).hasSize(2);
   }
 
-  @Test
-  void completeRecordAboveTheHeaderIsNotSkipped() {
+  @ParameterizedTest
+  @ValueSource(strings = {"part,kind\n17,wheel\n18,key\n19,door", "part, kind\n18, key\n19, door"})
+  void completeRecordAboveTheHeaderIsNotSkipped(String csv) {
     assertThatIOException()
-        .isThrownBy(() -> openCsv("part,kind\n17,wheel\n18,key\n19,door"))
+        .isThrownBy(() -> openCsv(csv))
         .withMessageContaining("either may be the header");
   }
 
@@ -255,7 +247,7 @@ final class FileRoundTripTest {
                 .fields())
         .isEqualTo(Map.of("key", "k", "=a", "1", "'=a", "2"));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> readRows(openCsv(header + "k,1,2,")))
+        .isThrownBy(() -> readRows(openCsv(header + "k,1,2,\n")))
         .withMessageContaining("two values for the column '=a'");
   }
 
@@ -265,6 +257,13 @@ final class FileRoundTripTest {
         new FileOptions(),
         new CsvReadOptions(),
         new PrintWriter(new StringWriter()));
+  }
+
+  private static RecordReader openCsvWithSingleHeader(String csv) throws IOException {
+    CsvReadOptions options = new CsvReadOptions();
+    options.hasSingleHeader = true;
+    return new CsvRecordReader(
+        openText(csv), new FileOptions(), options, new PrintWriter(new StringWriter()));
   }
 
   private static BufferedReader openText(String text) {
@@ -291,6 +290,7 @@ final class FileRoundTripTest {
       }
       rows.add(createRow(put.getRowKey(), cells));
     }
+    assertThat(reader.findTruncation()).isNull();
     return rows;
   }
 
@@ -345,9 +345,7 @@ final class FileRoundTripTest {
     }
 
     private void writeRows(RecordWriter writer) throws IOException {
-      for (Row row : rows) {
-        writer.writeRecord(encoder.encodeRow(row));
-      }
+      writer.writeExport(rows.stream().map(encoder::encodeRow).iterator());
     }
 
     private Row generateRow(List<byte[]> columns, CellFormat format) {

@@ -19,15 +19,20 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import java.util.Collections;
+import com.google.common.collect.ImmutableMap;
+import io.rowshard.cli.data.FileOptions.Format;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
-/** Reads prefixes of a CSV export whose last record is {@code b,1234567,counter=n&timestamp=…}. */
+/** Reads prefixes of an export whose last record is {@code b,1234567,counter=n&timestamp=…}. */
 final class TruncatedExportTest {
   private static final long TIMESTAMP_MILLIS = 1_799_409_600_000L;
 
   @ParameterizedTest
-  @ValueSource(strings = {"b,123", "b,1234567", "b,1234567,"})
+  @ValueSource(strings = {"b,123", "b,1234567", "b,1234567,", "b,1234567,counter=n&timestamp=1799"})
   void uneditedRejectionIsRejectedAgain(String lastText) throws IOException {
     String rejects = formatLastRejection(truncateExport(lastText));
 
@@ -64,42 +69,107 @@ final class TruncatedExportTest {
     assertThat(parseRecords(formatLastRejection(truncateExport("b,123") + "\r\n"))).hasSize(1);
   }
 
-  /** The cell gets a timestamp of 1970. */
-  @Test
-  @ExpectedToFail(
-      value = "nothing marks the end of the metadata, and spreadsheets omit the last line break",
-      withExceptions = MultipleFailuresError.class)
-  void endInsideValidMetadataIsDetected() throws IOException {
-    assertIsRefused(truncateExport("b,1234567,counter=n&timestamp=1799"));
-  }
+  /** A cut is harmless only before the first character and within the last line break. */
+  @ParameterizedTest
+  @CsvSource({"CSV,1", "CSV,3", "JSONL,1", "JSONL,3"})
+  void everyTruncationIsDetectedAndYieldsNoWrongRecord(Format format, int rowCount) throws IOException {
+    String export = formatExport(format, List.of("a", "b", "c").subList(0, rowCount));
+    List<String> expectedRecords = new ArrayList<>();
+    assertThat(readCompletely(format, export, expectedRecords)).isTrue();
+    assertThat(expectedRecords).hasSize(rowCount);
 
-  @Test
-  @ExpectedToFail(value = "an export has no trailer", withExceptions = MultipleFailuresError.class)
-  void endBetweenRecordsIsDetected() throws IOException {
-    assertIsRefused(truncateExport("b,1234567").replace("b,1234567", ""));
-  }
-
-  private static void assertIsRefused(String csv) {
-    Throwable failure = catchThrowable(() -> parseRecords(csv));
-    assertSoftly(softly -> softly.assertThat(failure).as("the error for %s", csv).isNotNull());
-  }
-
-  /** Returns the export up to the end of {@code lastText}. */
-  private static String truncateExport(String lastText) throws IOException {
-    StringWriter text = new StringWriter();
-    CsvRecordWriter writer =
-        new CsvRecordWriter(text, new FileOptions(), Set.of("n"), /* isPlain= */ false);
-    writer.writeHeader();
-    for (String key : List.of("a", "b")) {
-      RecordMetadata metadata = new RecordMetadata();
-      metadata.counters.add("n");
-      metadata.timestampMillis = TIMESTAMP_MILLIS;
-      writer.writeRecord(new FileRecord(Map.of("key", key, "n", "1234567"), metadata));
+    for (int length = 1; length <= export.length(); length++) {
+      String prefix = export.substring(0, length);
+      List<String> records = new ArrayList<>();
+      assertThat(readCompletely(format, prefix, records))
+          .as("%s", prefix)
+          .isEqualTo(length >= export.strip().length());
+      assertThat(records).as("%s", prefix).isEqualTo(expectedRecords.subList(0, records.size()));
     }
-    String csv = text.toString();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void concatenatedExportsAreCompleteOnlyIfEachIs(Format format) throws IOException {
+    String export = formatExport(format, List.of("a", "b"));
+    String truncated = export.substring(0, export.strip().lastIndexOf('\n') + 1);
+    String empty = formatExport(format, List.of());
+    List<String> records = new ArrayList<>();
+
+    assertThat(readCompletely(format, empty + export + empty + export, records)).isTrue();
+    assertThat(records).hasSize(4);
+    assertThat(readCompletely(format, empty, records)).isTrue();
+    assertThat(readCompletely(format, truncated + export, records)).isFalse();
+    assertThat(readCompletely(format, export + truncated, records)).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void reorderedExportIsComplete(Format format) throws IOException {
+    List<String> lines = new ArrayList<>(formatExport(format, List.of("a", "b")).lines().toList());
+    Collections.swap(lines, lines.size() - 2, lines.size() - 1);
+
+    assertThat(readCompletely(format, String.join("\n", lines), new ArrayList<>())).isTrue();
+  }
+
+  @Test
+  void rejectedRecordLosesItsMarks() throws IOException {
+    RecordReader json = openReader(Format.JSONL, formatExport(Format.JSONL, List.of("a")));
+
+    for (String rejects :
+        List.of(
+            formatLastRejection(formatExport(Format.CSV, List.of("a"))),
+            requireNonNull(json.readRecord()).formatRejection("cause", text -> text))) {
+      assertThat(rejects).contains("counter=n&timestamp=").doesNotContain("first", "last");
+    }
+  }
+
+  /** Adds the valid records to {@code records}, and returns whether import would exit with 0. */
+  private static boolean readCompletely(Format format, String text, List<String> records) {
+    try {
+      RecordReader reader = openReader(format, text);
+      for (InputRecord record; (record = reader.readRecord()) != null; ) {
+        FileRecord parsed = record.parseFields();
+        records.add(parsed.fields() + parsed.metadata().format());
+      }
+      return reader.findTruncation() == null;
+    } catch (IOException | IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  private static String formatExport(Format format, List<String> keys) throws IOException {
+    StringWriter text = new StringWriter();
+    RecordWriter writer = new JsonRecordWriter(text, /* isPlain= */ false);
+    if (format == Format.CSV) {
+      CsvRecordWriter csvWriter =
+          new CsvRecordWriter(text, new FileOptions(), Set.of("n"), /* isPlain= */ false);
+      csvWriter.writeHeader();
+      writer = csvWriter;
+    }
+    writer.writeExport(keys.stream().map(TruncatedExportTest::createRecord).iterator());
+    return text.toString();
+  }
+
+  private static FileRecord createRecord(String key) {
+    RecordMetadata metadata = new RecordMetadata();
+    metadata.counters.add("n");
+    metadata.timestampMillis = TIMESTAMP_MILLIS;
+    return new FileRecord(ImmutableMap.of("key", key, "n", "1234567"), metadata);
+  }
+
+  /** Returns a CSV export up to the end of {@code lastText}. */
+  private static String truncateExport(String lastText) throws IOException {
+    String csv = formatExport(Format.CSV, List.of("a", "b"));
     assertThat(parseRecords(csv)).hasSize(2);
     assertThat(csv).containsOnlyOnce(lastText);
     return csv.substring(0, csv.indexOf(lastText) + lastText.length());
+  }
+
+  private static RecordReader openReader(Format format, String text) throws IOException {
+    return format == Format.CSV
+        ? openCsv(text)
+        : new JsonRecordReader(new BufferedReader(new StringReader(text)), "key");
   }
 
   /** Returns the file of rejected records that an import writes for the last record. */
