@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.rowshard.client.Condition;
 import io.rowshard.client.ReadOptions;
+import io.rowshard.client.RowKeys;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.WriteResult;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
@@ -174,7 +176,13 @@ final class ActionBatch {
 
   private Supplier<CompletableFuture<Outcome>> prepareGraphWrite(Write write) {
     JanusGraphWrites.checkLimits(write.converted());
-    return () -> startGraphWrite(write);
+    List<Write> parts =
+        JanusGraphWrites.splitMutation(write.converted(), call.splitsGraphWrites()).stream()
+            .map(part -> new Write(part, write.resultColumns()))
+            .toList();
+    return parts.size() == 1
+        ? () -> startWrite(parts.get(0))
+        : () -> sequenceWrite(write, RowSequencer.Mode.RETRYING, () -> sendParts(parts, 0));
   }
 
   private static List<Mutation> listMutations(Row action) {
@@ -195,6 +203,9 @@ final class ActionBatch {
     List<byte[]> families = Mutations.listFamilies(listMutations(conditional.action()));
     if (conditional.check() instanceof ColumnCheck check) {
       families.add(check.family());
+      if (check.qualifier() == null || check.qualifier().length == 0) {
+        call.checkEmptyQualifier(check.family());
+      }
       write.converted().setTableVersion(call.findPermittingSchema(families).tableVersion());
       write.converted().condition(check.toCondition());
       return () -> startWrite(write);
@@ -212,12 +223,30 @@ final class ActionBatch {
     return sequenceWrite(write, expiring.getMode(), () -> sendWrite(write, expiring));
   }
 
-  private CompletableFuture<Outcome> startGraphWrite(Write write) {
-    List<CompletableFuture<Outcome>> parts =
-        JanusGraphWrites.splitMutation(write.converted()).stream()
-            .map(part -> startWrite(new Write(part, write.resultColumns())))
-            .toList();
-    return Failures.combineParts(parts);
+  /** Sends the parts from {@code index} on, each after the previous one is saved. */
+  private CompletableFuture<Outcome> sendParts(List<Write> parts, int index) {
+    Write part = parts.get(index);
+    CompletableFuture<Outcome> outcome =
+        sendWrite(part, new ExpiringWrite(part.converted(), call.estimateMaxCutoffMillis()));
+    if (index > 0) {
+      outcome =
+          outcome.exceptionallyCompose(
+              failure ->
+                  failedFuture(
+                      new DoNotRetryIOException(
+                          "row=%s of table=%s is only partly written, because part %d of %d failed: %s"
+                              .formatted(
+                                  RowKeys.abbreviate(part.converted().getRowKey()),
+                                  table,
+                                  index + 1,
+                                  parts.size(),
+                                  failure.getMessage()),
+                          failure)));
+    }
+    // The client blocks while its buffer is full, which must not delay its other callbacks.
+    return index + 1 == parts.size()
+        ? outcome
+        : outcome.thenComposeAsync(unused -> sendParts(parts, index + 1), AsyncCalls.EXECUTOR);
   }
 
   /** Only the first write of a row waits for its gets, because the others follow that write. */

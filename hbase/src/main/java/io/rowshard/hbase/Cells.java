@@ -1,11 +1,13 @@
 package io.rowshard.hbase;
 
 import io.rowshard.client.Row;
+import io.rowshard.client.RowKeys;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellComparator;
 import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +43,24 @@ final class Cells {
     return Bytes.add(family, new byte[] {SEPARATOR + 1});
   }
 
-  /** Returns the cells of {@code row} in HBase's order, in a mutable list. */
+  static boolean hasEmptyQualifier(byte[] column) {
+    return Bytes.indexOf(column, SEPARATOR) == column.length - 1;
+  }
+
+  /** Like {@link #toCells}, for a stored row, whose columns any client may have named. */
+  static List<Cell> readCells(Row row) throws DoNotRetryIOException {
+    for (byte[] column : row.getColumns()) {
+      if (Bytes.indexOf(column, SEPARATOR) <= 0) {
+        // HBase's Thrift server passes on the message only of an IOException.
+        throw new DoNotRetryIOException(
+            "column='%s' of row=%s has no family, so the HBase API cannot read it; select other columns, or write it as family:qualifier"
+                .formatted(Bytes.toStringBinary(column), RowKeys.abbreviate(row.getKey())));
+      }
+    }
+    return toCells(row);
+  }
+
+  /** Returns the cells of {@code row} in HBase's order, in a mutable list. Each needs a family. */
   static List<Cell> toCells(Row row) {
     List<byte[]> columns = row.getColumns();
     List<byte[]> values = row.getValues();
@@ -58,12 +77,6 @@ final class Cells {
 
   private static Cell createCell(byte[] rowKey, byte[] column, long timestampMillis, byte[] value) {
     int separatorIndex = Bytes.indexOf(column, SEPARATOR);
-    if (separatorIndex <= 0) {
-      throw Unsupported.create(
-          "reading column="
-              + Bytes.toStringBinary(column)
-              + ", which is not family:qualifier, as an HBase cell");
-    }
     return new KeyValue(
         rowKey,
         0,

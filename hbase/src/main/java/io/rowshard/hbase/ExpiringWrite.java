@@ -111,6 +111,9 @@ final class ExpiringWrite {
     if (mutation.returnsCells()) {
       remainder.returnCells();
     }
+    if (mutation instanceof RowMutations row && row.usesDeleteMarkers()) {
+      remainder.useDeleteMarkers();
+    }
     List<Mutation> steps = remainder.getMutations();
     Condition condition = mutation.getCondition();
     if (condition == null) {

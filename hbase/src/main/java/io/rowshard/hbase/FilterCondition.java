@@ -56,7 +56,7 @@ final class FilterCondition {
     if (row.isEmpty()) {
       return Optional.empty();
     }
-    List<Cell> cells = Cells.toCells(row.get());
+    List<Cell> cells = Cells.readCells(row.get());
     cells.removeIf(cell -> schema.isDeletionPending(CellUtil.cloneFamily(cell)));
     if (new RowEvaluator(scan).evaluateRow(cells).isEmpty()) {
       return Optional.empty();

@@ -20,9 +20,9 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
- * Converts the writes of a JanusGraph table. JanusGraph stores an edge in two rows, so it does not
- * rely on a row's atomicity. It needs instead that no row of a commit is refused for its size, and
- * that a delete hides an older put which arrives later.
+ * Converts the writes of a table with JanusGraph's families. JanusGraph needs that a delete hides an
+ * older put which arrives later, and that no row of a commit is refused for its size. Family names
+ * do not prove that a program can do without a row's atomicity, so only a setting permits parts.
  */
 final class JanusGraphWrites {
   private static final ImmutableSet<String> LONG_FAMILIES =
@@ -30,10 +30,11 @@ final class JanusGraphWrites {
   private static final ImmutableSet<String> SHORT_FAMILIES =
       ImmutableSet.of("e", "f", "g", "h", "i", "l", "m", "s", "t");
 
-  private static final int MAX_PART_COLUMN_COUNT = 4_096;
+  /** An upper bound on a cell's lengths and timestamps, in a mutation and in its log record. */
+  private static final int CELL_OVERHEAD_BYTES = 32;
 
-  /** A part's last cell may exceed this, and the part still fits a mutation. */
-  private static final int TARGET_PART_BYTES = 1 << 20;
+  /** Leaves space for the row key and the mutation's header. */
+  private static final int MAX_PART_BYTES = Limits.MAX_MUTATION_BYTES - 2 * Limits.MAX_ROW_KEY_BYTES;
 
   private JanusGraphWrites() {}
 
@@ -97,31 +98,64 @@ final class JanusGraphWrites {
   }
 
   /**
-   * Returns the parts of an unconditional {@code mutation}. Only the kinds that JanusGraph writes
-   * change: a put with timestamps, and a delete of named columns up to a timestamp.
+   * Returns an unconditional {@code mutation} with delete markers, in parts if it exceeds the
+   * limits of one. Only the kinds that JanusGraph writes change: a put with timestamps, and a
+   * delete of named columns up to a timestamp. The first part has the highest timestamp, so that a
+   * server that refuses any part refuses the first.
+   *
+   * @throws IllegalArgumentException if it needs parts and {@code allowsParts} is false
    */
-  static List<Mutation> splitMutation(Mutation mutation) {
+  static List<Mutation> splitMutation(Mutation mutation, boolean allowsParts) {
     if (!(mutation instanceof Put put && put.hasTimestamps()) && !isColumnDelete(mutation)) {
       return List.of(mutation);
     }
     List<Mutation> parts = new ArrayList<>();
+    int newestIndex = findNewestCell(mutation);
+    int columnCount = mutation.getColumnCount();
+    for (int startIndex = 0, endIndex; startIndex < columnCount; startIndex = endIndex) {
+      endIndex = findPartEnd(mutation, startIndex);
+      checkArgument(
+          allowsParts || endIndex == columnCount,
+          "a put or delete of %s cells exceeds the %s cells or %s bytes of an atomic mutation; no action of its batch was sent. For JanusGraph, set %s=true, which writes it in parts",
+          columnCount,
+          Limits.MAX_EVALUATED_COLUMN_COUNT,
+          Limits.MAX_MUTATION_BYTES,
+          RowshardConnection.SPLIT_GRAPH_WRITES_KEY);
+      Mutation part =
+          new RowMutations(mutation.getTable(), mutation.getRowKey())
+              .add(copyColumns(mutation, startIndex, endIndex))
+              .useDeleteMarkers();
+      part.setTableVersion(mutation.getTableVersion());
+      parts.add(startIndex <= newestIndex && newestIndex < endIndex ? 0 : parts.size(), part);
+    }
+    return parts;
+  }
+
+  /** Returns the exclusive end of the most cells from {@code startIndex} that fit a mutation. */
+  private static int findPartEnd(Mutation mutation, int startIndex) {
+    int maxEndIndex =
+        Math.min(mutation.getColumnCount(), startIndex + Limits.MAX_EVALUATED_COLUMN_COUNT);
     long partBytes = 0;
-    for (int startIndex = 0, endIndex = 1; endIndex <= mutation.getColumnCount(); endIndex++) {
-      partBytes +=
-          (long) mutation.getColumn(endIndex - 1).length + mutation.getValue(endIndex - 1).length;
-      if (endIndex == mutation.getColumnCount()
-          || endIndex - startIndex == MAX_PART_COLUMN_COUNT
-          || partBytes >= TARGET_PART_BYTES) {
-        parts.add(
-            new RowMutations(mutation.getTable(), mutation.getRowKey())
-                .add(copyColumns(mutation, startIndex, endIndex))
-                .useDeleteMarkers());
-        startIndex = endIndex;
-        partBytes = 0;
+    for (int index = startIndex; index < maxEndIndex; index++) {
+      partBytes += (long) CELL_OVERHEAD_BYTES + mutation.getColumn(index).length + mutation.getValue(index).length;
+      if (partBytes > MAX_PART_BYTES && index > startIndex) {
+        return index;
       }
     }
-    parts.forEach(part -> part.setTableVersion(mutation.getTableVersion()));
-    return parts;
+    return maxEndIndex;
+  }
+
+  /** Returns the index of a cell with the highest timestamp. A delete has only one timestamp. */
+  private static int findNewestCell(Mutation mutation) {
+    int newestIndex = 0;
+    if (mutation instanceof Put put) {
+      for (int index = 1; index < put.getColumnCount(); index++) {
+        if (put.getTimestamp(index) > put.getTimestamp(newestIndex)) {
+          newestIndex = index;
+        }
+      }
+    }
+    return newestIndex;
   }
 
   private static boolean isColumnDelete(Mutation mutation) {

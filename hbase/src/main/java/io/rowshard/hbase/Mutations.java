@@ -56,6 +56,11 @@ final class Mutations {
       List<Cell> cells = getCells(mutation);
       rejectUnsupported(mutation, cells);
       Schema schema = call.checkAccess(listFamilies(List.of(mutation)));
+      for (Cell cell : cells) {
+        if (cell.getQualifierLength() == 0 && !isFamilyDelete(cell)) {
+          call.checkEmptyQualifier(CellUtil.cloneFamily(cell));
+        }
+      }
       if (mutation instanceof Delete delete) {
         steps.addAll(convertDelete(table, rowKey, delete, cells, schema));
       } else if (mutation instanceof Put) {

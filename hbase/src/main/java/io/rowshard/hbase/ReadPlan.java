@@ -141,7 +141,10 @@ final class ReadPlan {
     ReadOptions options = selection.toOptions();
     if (filterSeesSelection) {
       for (Condition exclusion : FilterPushdown.findExclusions(scan.getFilter())) {
-        options = options.withoutRowsWhere(exclusion);
+        // A row that has the column without a family must reach evaluateRow, which refuses it.
+        if (schema.descriptor() != null || !Cells.hasEmptyQualifier(exclusion.getColumn())) {
+          options = options.withoutRowsWhere(exclusion);
+        }
       }
     }
     return scan.isReversed() ? options.withReversed() : options;
@@ -164,7 +167,7 @@ final class ReadPlan {
 
   /** Returns the cells of the next {@code row} that belong to the result. */
   List<Cell> evaluateRow(Row row) throws IOException {
-    List<Cell> cells = Cells.toCells(row);
+    List<Cell> cells = Cells.readCells(row);
     if (schema.hasPendingDeletion()) {
       cells.removeIf(cell -> schema.isDeletionPending(CellUtil.cloneFamily(cell)));
     }
@@ -190,6 +193,11 @@ final class ReadPlan {
     List<Range<Bytes>> columns = new ArrayList<>();
     for (byte[] family : families) {
       NavigableSet<byte[]> qualifiers = scan.getFamilyMap().get(family);
+      if (schema.descriptor() == null
+          && (qualifiers == null || qualifiers.isEmpty() || qualifiers.first().length == 0)) {
+        // The caller may mean the column of this name, which evaluateRow then refuses.
+        columns.add(KeyRanges.createSingleton(family));
+      }
       if (qualifiers != null && !qualifiers.isEmpty()) {
         qualifiers.stream()
             .filter(qualifier -> pushdown.qualifiers().contains(new Bytes(qualifier)))

@@ -9,6 +9,7 @@ import io.rowshard.hbase.Schemas.TableVersion;
 import io.rowshard.hbase.Schemas.VersionedSchema;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
@@ -17,6 +18,7 @@ import org.apache.hadoop.hbase.HBaseIOException;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,23 @@ final class TableCall {
 
   int getMaxCellBytes() {
     return context.maxCellBytes();
+  }
+
+  boolean splitsGraphWrites() {
+    return context.configuration().getBoolean(RowshardConnection.SPLIT_GRAPH_WRITES_KEY, false);
+  }
+
+  /**
+   * Throws if the table has no descriptor. HBase's Thrift server and shell pass a name without a
+   * colon as a family with an empty qualifier, and such a table may have a column of that name.
+   */
+  void checkEmptyQualifier(byte[] family) throws IOException {
+    if (checkAccess(List.of(family)).descriptor() == null
+        && getCurrentSchema().schema().descriptor() == null) {
+      throw new DoNotRetryIOException(
+          "an empty qualifier is ambiguous in table=%s, which has no descriptor: the HBase API would use the column '%2$s:', and cannot use the column '%2$s'; name columns family:qualifier, or declare the family with Admin.modifyTable"
+              .formatted(context.name(), Bytes.toStringBinary(family)));
+    }
   }
 
   /**

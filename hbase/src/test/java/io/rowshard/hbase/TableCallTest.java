@@ -72,6 +72,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +90,7 @@ final class TableCallTest {
   @TempDir static Path directory;
   private static LocalCluster cluster;
   private static Connection connection;
+  private static Connection graphConnection;
   private static AsyncConnection asyncConnection;
   private static int tableCount;
 
@@ -101,6 +103,9 @@ final class TableCallTest {
             .build();
     cluster.start();
     connection = ConnectionFactory.createConnection(createConfiguration());
+    Configuration graphConfiguration = createConfiguration();
+    graphConfiguration.setBoolean(RowshardConnection.SPLIT_GRAPH_WRITES_KEY, true);
+    graphConnection = ConnectionFactory.createConnection(graphConfiguration);
     asyncConnection = ConnectionFactory.createAsyncConnection(createConfiguration()).join();
   }
 
@@ -108,6 +113,7 @@ final class TableCallTest {
   static void stopCluster() throws IOException {
     try (LocalCluster unusedCluster = cluster;
         Connection unusedConnection = connection;
+        Connection unusedGraphConnection = graphConnection;
         AsyncConnection unusedAsyncConnection = asyncConnection) {
       // Closes whichever were opened.
     }
@@ -734,15 +740,109 @@ final class TableCallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The parts of a large put of a graph table are separate mutations",
-      withExceptions = AssertionError.class)
+  void familyNamesAloneDoNotSplitAWrite() throws IOException {
+    TableName name = createGraphTable().getName();
+    Put large = new Put(KEY);
+    IntStream.range(0, 70_000).forEach(index -> large.addColumn(FAMILY, toBytes(index), 1, KEY));
+    Put small = new Put(QUALIFIER).addColumn(FAMILY, QUALIFIER, 1, KEY);
+
+    assertThatThrownBy(() -> connection.getTable(name).batch(List.of(small, large), new Object[2]))
+        .hasMessageContaining(RowshardConnection.SPLIT_GRAPH_WRITES_KEY + "=true");
+
+    assertThat(connection.getTable(name).getScanner(new Scan())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {65_535, 1_000})
+  void graphPutWithinTheLimitsOfAMutationIsOneMutation(int cellCount) throws IOException {
+    Table table = connection.getTable(createGraphTable().getName());
+    Put put = new Put(KEY);
+    byte[] value = new byte[(16 << 20) / cellCount - 50];
+    IntStream.range(0, cellCount).forEach(index -> put.addColumn(FAMILY, toBytes(index), 1, value));
+    Put refused = new Put(put).addColumn(FAMILY, KEY, getRefusedTimestampMillis(), KEY);
+
+    assertThatThrownBy(() -> table.put(refused)).hasMessageContaining("ahead");
+    assertThat(table.exists(new Get(KEY))).isFalse();
+
+    table.put(put);
+    assertThat(table.get(new Get(KEY)).size()).isEqualTo(cellCount);
+  }
+
+  @Test
+  void writeFollowsAllPartsOfAnEarlierOne() throws IOException {
+    TableName name = createGraphTable().getName();
+    Put put = new Put(KEY);
+    IntStream.range(0, 70_000).forEach(index -> put.addColumn(FAMILY, toBytes(index), 1, KEY));
+
+    Put later = new Put(KEY).addColumn(FAMILY, toBytes(69_999), 1, QUALIFIER);
+
+    graphConnection.getTable(name).put(List.of(put, later));
+
+    assertThat(connection.getTable(name).get(new Get(KEY)).getValue(FAMILY, toBytes(69_999)))
+        .isEqualTo(QUALIFIER);
+  }
+
+  @Test
+  void columnWithoutAFamilyIsNeitherHiddenNorDoubled() throws IOException {
+    TableName name = TableName.valueOf("native");
+    byte[] cents = toBytes("cents");
+    byte[] empty = new byte[0];
+    try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers());
+        BufferedMutator mutator = connection.getBufferedMutator(name)) {
+      client.admin().createTable("native", List.of());
+      client.write(new io.rowshard.client.Increment("native", KEY).add(cents, 118)).join();
+      Table table = connection.getTable(name);
+      table.put(createPut(1));
+      var filter = new SingleColumnValueFilter(cents, empty, CompareOperator.EQUAL, toBytes(118L));
+      filter.setFilterIfMissing(true);
+
+      for (ThrowingCallable read :
+          List.<ThrowingCallable>of(
+              () -> table.get(new Get(KEY)),
+              () -> table.exists(new Get(KEY).addFamily(cents)),
+              () -> table.get(new Get(KEY).addColumn(cents, null)),
+              () -> table.getScanner(cents).next(),
+              () -> table.getScanner(new Scan().setFilter(filter)).next())) {
+        assertThatThrownBy(read)
+            .isInstanceOf(DoNotRetryIOException.class)
+            .hasMessageContaining("column='cents' of row=key has no family");
+      }
+      for (ThrowingCallable write :
+          List.<ThrowingCallable>of(
+              () -> table.incrementColumnValue(KEY, cents, empty, 5),
+              () -> table.put(new Put(KEY).addColumn(cents, null, KEY)),
+              () -> table.delete(new Delete(KEY).addColumns(cents, empty)),
+              () -> table.checkAndMutate(CheckAndMutate.newBuilder(KEY).ifNotExists(cents, empty).build(createPut(2))),
+              () -> {
+                mutator.mutate(new Append(KEY).addColumn(cents, empty, KEY));
+                mutator.flush();
+              })) {
+        assertThatThrownBy(write)
+            .isInstanceOf(IOException.class)
+            .hasMessageContaining("an empty qualifier is ambiguous");
+      }
+      assertThat(table.get(new Get(KEY).addFamily(FAMILY)).size()).isOne();
+      assertThat(client.get("native", KEY).orElseThrow().getColumns()).hasSize(2);
+
+      connection.getAdmin().modifyTable(
+              TableDescriptorBuilder.newBuilder(name)
+                  .setColumnFamily(ColumnFamilyDescriptorBuilder.of(FAMILY))
+                  .build());
+      assertThat(table.incrementColumnValue(KEY, FAMILY, empty, 5)).isEqualTo(5);
+    }
+  }
+
+  /** Servers refuse a timestamp that is over a day ahead. */
+  private static long getRefusedTimestampMillis() {
+    return System.currentTimeMillis() + Duration.ofDays(2).toMillis();
+  }
+
+  @Test
   void graphPutAboveTheLimitsOfAMutationIsAtomic() throws IOException {
     Table table = createGraphTable();
     Put put = new Put(KEY);
     IntStream.range(0, 70_000).forEach(index -> put.addColumn(FAMILY, toBytes(index), 1, KEY));
-    // Servers refuse a timestamp that is over a day ahead.
-    put.addColumn(FAMILY, KEY, System.currentTimeMillis() + Duration.ofDays(2).toMillis(), KEY);
+    put.addColumn(FAMILY, KEY, getRefusedTimestampMillis(), KEY);
 
     Throwable failure = catchThrowable(() -> table.put(put));
 
@@ -816,7 +916,7 @@ final class TableCallTest {
     connection
         .getAdmin()
         .createTable(TableDescriptorBuilder.newBuilder(name).setColumnFamilies(families).build());
-    return connection.getTable(name);
+    return graphConnection.getTable(name);
   }
 
   private static Configuration createConfiguration() {
