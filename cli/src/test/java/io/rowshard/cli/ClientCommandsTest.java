@@ -335,7 +335,8 @@ final class ClientCommandsTest {
     assertThat(runSuccessfully("export", table, "-", "--format=csv", "--columns=c"))
         .isEqualTo("key,c,_rowshard\r\nr,3,first=true&timestamp=5&last=true\r\n");
     assertThat(runSuccessfully("export", table, "-", "--format=csv", "--columns=b,a"))
-        .isEqualTo("key,b,a,_rowshard\r\nr,x;'=1+1;y,,first=true&empty=a&escaping=all&timestamp=5&last=true\r\n");
+        .isEqualTo(
+            "key,b,a,_rowshard\r\nr,x;'=1+1;y,,first=true&empty=a&escaping=all&timestamp=5&last=true\r\n");
   }
 
   @Test

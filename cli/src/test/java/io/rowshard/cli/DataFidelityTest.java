@@ -3,21 +3,17 @@ package io.rowshard.cli;
 import static io.rowshard.cli.CommandResult.runCommand;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.collect.ObjectArrays;
-import io.rowshard.client.Row;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.TableOptions;
 import java.io.IOException;
 import java.io.InputStream;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -27,9 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A command that exits with 0 has stored or printed exactly what its arguments and files say. */
 @Timeout(300)
@@ -158,8 +153,14 @@ final class DataFidelityTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10.a,has already expired", "10.b,has already expired", "99999999999999.a,ahead", "99999999999999.b,ahead"})
-  void rejectedRecordAbove16MibStoresNoCell(String cellTimestamp, String expectedCause) throws IOException {
+  @CsvSource({
+    "10.a,has already expired",
+    "10.b,has already expired",
+    "99999999999999.a,ahead",
+    "99999999999999.b,ahead"
+  })
+  void rejectedRecordAbove16MibStoresNoCell(String cellTimestamp, String expectedCause)
+      throws IOException {
     expectExitCode(0, "table", "alter", table, "--time-to-live=1d", "--yes");
     String value = "x".repeat(9 << 20);
     Path file =
@@ -183,7 +184,8 @@ final class DataFidelityTest {
     Path file = Files.writeString(directory.resolve(table + "." + format), truncated);
     expectExitCode(0, "delete", table, "r");
 
-    assertThat(expectExitCode(1, "import", table, file).error()).contains("may be truncated", "0 records were imported");
+    assertThat(expectExitCode(1, "import", table, file).error())
+        .contains("may be truncated", "0 records were imported");
     expectExitCode(3, "get", table, "r");
 
     InputStream originalInput = System.in;

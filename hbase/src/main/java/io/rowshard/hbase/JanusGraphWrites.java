@@ -20,9 +20,10 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
- * Converts the writes of a table with JanusGraph's families. JanusGraph needs that a delete hides an
- * older put which arrives later, and that no row of a commit is refused for its size. Family names
- * do not prove that a program can do without a row's atomicity, so only a setting permits parts.
+ * Converts the writes of a table with JanusGraph's families. JanusGraph needs that a delete hides
+ * an older put which arrives later, and that no row of a commit is refused for its size. Family
+ * names do not prove that a program can do without a row's atomicity, so only a setting permits
+ * parts.
  */
 final class JanusGraphWrites {
   private static final ImmutableSet<String> LONG_FAMILIES =
@@ -34,7 +35,8 @@ final class JanusGraphWrites {
   private static final int CELL_OVERHEAD_BYTES = 32;
 
   /** Leaves space for the row key and the mutation's header. */
-  private static final int MAX_PART_BYTES = Limits.MAX_MUTATION_BYTES - 2 * Limits.MAX_ROW_KEY_BYTES;
+  private static final int MAX_PART_BYTES =
+      Limits.MAX_MUTATION_BYTES - 2 * Limits.MAX_ROW_KEY_BYTES;
 
   private JanusGraphWrites() {}
 
@@ -137,7 +139,10 @@ final class JanusGraphWrites {
         Math.min(mutation.getColumnCount(), startIndex + Limits.MAX_EVALUATED_COLUMN_COUNT);
     long partBytes = 0;
     for (int index = startIndex; index < maxEndIndex; index++) {
-      partBytes += (long) CELL_OVERHEAD_BYTES + mutation.getColumn(index).length + mutation.getValue(index).length;
+      partBytes +=
+          (long) CELL_OVERHEAD_BYTES
+              + mutation.getColumn(index).length
+              + mutation.getValue(index).length;
       if (partBytes > MAX_PART_BYTES && index > startIndex) {
         return index;
       }

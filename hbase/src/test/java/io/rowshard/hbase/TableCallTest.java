@@ -69,10 +69,10 @@ import org.apache.hadoop.hbase.filter.MultipleColumnPrefixFilter;
 import org.apache.hadoop.hbase.filter.SingleColumnValueFilter;
 import org.apache.hadoop.hbase.security.User;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -812,7 +812,9 @@ final class TableCallTest {
               () -> table.incrementColumnValue(KEY, cents, empty, 5),
               () -> table.put(new Put(KEY).addColumn(cents, null, KEY)),
               () -> table.delete(new Delete(KEY).addColumns(cents, empty)),
-              () -> table.checkAndMutate(CheckAndMutate.newBuilder(KEY).ifNotExists(cents, empty).build(createPut(2))),
+              () ->
+                  table.checkAndMutate(
+                      CheckAndMutate.newBuilder(KEY).ifNotExists(cents, empty).build(createPut(2))),
               () -> {
                 mutator.mutate(new Append(KEY).addColumn(cents, empty, KEY));
                 mutator.flush();
@@ -824,7 +826,9 @@ final class TableCallTest {
       assertThat(table.get(new Get(KEY).addFamily(FAMILY)).size()).isOne();
       assertThat(client.get("native", KEY).orElseThrow().getColumns()).hasSize(2);
 
-      connection.getAdmin().modifyTable(
+      connection
+          .getAdmin()
+          .modifyTable(
               TableDescriptorBuilder.newBuilder(name)
                   .setColumnFamily(ColumnFamilyDescriptorBuilder.of(FAMILY))
                   .build());

@@ -3,20 +3,14 @@ package io.rowshard.cli.data;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -35,7 +29,9 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
 
   /** Inside a file, a byte order mark also keeps the parser from removing the quotes after it. */
   private static final CharMatcher NAME_PADDING =
-      CharMatcher.whitespace().or(CharMatcher.anyOf(FileOptions.BYTE_ORDER_MARK + "\"")).precomputed();
+      CharMatcher.whitespace()
+          .or(CharMatcher.anyOf(FileOptions.BYTE_ORDER_MARK + "\""))
+          .precomputed();
 
   /** Finds the header in {@code prefix}, the start of a file. */
   static CsvHeader find(

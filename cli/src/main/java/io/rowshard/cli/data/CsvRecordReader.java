@@ -344,7 +344,8 @@ final class CsvRecordReader implements RecordReader {
       // The rejected line gets a line break and metadata, so only this property shows the defect.
       String metadataText = ExportMarks.removeMarks(getMetadataText());
       if (mayBeTruncated()) {
-        metadataText = RecordMetadata.TRUNCATED_PROPERTY + (metadataText.isEmpty() ? "" : "&" + metadataText);
+        metadataText =
+            RecordMetadata.TRUNCATED_PROPERTY + (metadataText.isEmpty() ? "" : "&" + metadataText);
       }
       texts.set(metadataIndex, metadataCompleter.apply(metadataText));
       return formatLine(reason, texts);

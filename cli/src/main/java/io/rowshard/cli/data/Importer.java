@@ -134,7 +134,10 @@ final class Importer implements Closeable {
         Throwable cause = requireNonNull(e.getCause());
         throw new IOException(
             "line %d: row %s exceeds the limits of one mutation and is only partly written, so import it again: %s"
-                .formatted(record.getLineNumber(), RowKeys.abbreviate(part.getRowKey()), cause.getMessage()),
+                .formatted(
+                    record.getLineNumber(),
+                    RowKeys.abbreviate(part.getRowKey()),
+                    cause.getMessage()),
             cause);
       }
     }

@@ -165,7 +165,9 @@ final class JsonRecordReader implements RecordReader {
           METADATA_FIELD
               .matcher(text)
               .replaceAll(
-                  field -> Matcher.quoteReplacement(field.group(1) + ExportMarks.removeMarks(field.group(2))));
+                  field ->
+                      Matcher.quoteReplacement(
+                          field.group(1) + ExportMarks.removeMarks(field.group(2))));
       return Output.formatJson(Output.createObject(ERROR_FIELD, reason, "_input", input)) + "\n";
     }
   }

@@ -157,7 +157,8 @@ final class FileRoundTripTest {
   void differentSecondHeaderStopsTheImport(String csv) {
     assertThatIOException()
         .isThrownBy(() -> readRows(openCsv(csv)))
-        .withMessageMatching("line 3 contains .*may be a header with other columns.*--single-header.*");
+        .withMessageMatching(
+            "line 3 contains .*may be a header with other columns.*--single-header.*");
   }
 
   @ParameterizedTest
@@ -172,7 +173,8 @@ final class FileRoundTripTest {
   void recordsMayContainTheKeyColumnsNameWithAFlagOrMetadata() throws IOException {
     assertThat(readRows(openCsvWithSingleHeader("key,name,type\nkey,a,b\nid,key,text\n2,Name,Key")))
         .hasSize(3);
-    assertThat(readRows(openCsv("key,n,_rowshard\nkey,n,\nkey,_rowshard,timestamp=5\n"))).hasSize(2);
+    assertThat(readRows(openCsv("key,n,_rowshard\nkey,n,\nkey,_rowshard,timestamp=5\n")))
+        .hasSize(2);
   }
 
   @Test

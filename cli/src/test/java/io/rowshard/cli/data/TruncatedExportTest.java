@@ -3,9 +3,9 @@ package io.rowshard.cli.data;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import com.google.common.collect.ImmutableMap;
+import io.rowshard.cli.data.FileOptions.Format;
 import io.rowshard.cli.data.RecordReader.InputRecord;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,19 +13,15 @@ import java.io.PrintWriter;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import java.util.Collections;
-import com.google.common.collect.ImmutableMap;
-import io.rowshard.cli.data.FileOptions.Format;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads prefixes of an export whose last record is {@code b,1234567,counter=n&timestamp=…}. */
 final class TruncatedExportTest {
@@ -72,7 +68,8 @@ final class TruncatedExportTest {
   /** A cut is harmless only before the first character and within the last line break. */
   @ParameterizedTest
   @CsvSource({"CSV,1", "CSV,3", "JSONL,1", "JSONL,3"})
-  void everyTruncationIsDetectedAndYieldsNoWrongRecord(Format format, int rowCount) throws IOException {
+  void everyTruncationIsDetectedAndYieldsNoWrongRecord(Format format, int rowCount)
+      throws IOException {
     String export = formatExport(format, List.of("a", "b", "c").subList(0, rowCount));
     List<String> expectedRecords = new ArrayList<>();
     assertThat(readCompletely(format, export, expectedRecords)).isTrue();
