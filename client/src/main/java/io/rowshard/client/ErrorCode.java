@@ -42,5 +42,15 @@ public enum ErrorCode {
   /** Some writes failed; see {@link FlushException#getFailures}. */
   WRITES_FAILED,
   /** A defect, or a reply that violates the protocol. */
-  INTERNAL
+  INTERNAL,
+  /**
+   * Whether a cell or an idempotency key has expired depends on a step of the clocks that no
+   * operator has confirmed yet.
+   */
+  TIME_UNCONFIRMED,
+  /**
+   * An accepted loss of data may include the idempotency key, and its repair has not finished.
+   * Unlike after {@link #KEY_EXPIRED}, repeat the write later.
+   */
+  REPAIR_PENDING
 }

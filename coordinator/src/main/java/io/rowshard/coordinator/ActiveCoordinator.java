@@ -89,6 +89,9 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     this.stepDown = stepDown;
     tickNanos = config.stallTimeoutNanos() / TICKS_PER_STALL_TIMEOUT;
     this.metadata = metadata;
+    if (activation.entries().isEmpty()) {
+      metadata.setInitialClusterVersion(config.initialClusterVersion());
+    }
     network.joinCluster(metadata.getClusterId());
     loop = new TermLoop(processLoop, TICKS_PER_PAUSE * tickNanos);
     committer = new GroupCommitter(loop, config, activation, metadata, metrics, this);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.auto.value.AutoBuilder;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.runtime.Address;
 import java.util.List;
 
@@ -16,6 +17,7 @@ import java.util.List;
  * @param listenHost the interface to bind
  * @param machine nodes with the same machine share one vote on the time
  * @param heapBytes the size of the heap, which limits the metadata
+ * @param initialClusterVersion the version of a new cluster; only tests of upgrades lower it
  * @param evictionEnabled whether a dead, silent or slow server loses its ranges, or any server a
  *     range that it cannot open
  * @param balancingEnabled whether ranges move to even out count, load and disk use
@@ -42,6 +44,7 @@ public record CoordinatorConfig(
     String listenHost,
     String machine,
     long heapBytes,
+    ClusterVersion initialClusterVersion,
     boolean evictionEnabled,
     boolean balancingEnabled,
     long silenceTimeoutNanos,
@@ -73,6 +76,7 @@ public record CoordinatorConfig(
         .listenHost(coordinators.get(index).host())
         .machine(coordinators.get(index).host())
         .heapBytes(1152L << 20)
+        .initialClusterVersion(ClusterVersion.LATEST)
         .evictionEnabled(true)
         .balancingEnabled(true)
         .silenceTimeoutNanos(MILLISECONDS.toNanos(600))
@@ -114,6 +118,8 @@ public record CoordinatorConfig(
     Builder machine(String value);
 
     Builder heapBytes(long value);
+
+    Builder initialClusterVersion(ClusterVersion value);
 
     Builder evictionEnabled(boolean value);
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.InMemoryMetadata.Mode;
 import io.rowshard.coordinator.metadata.MetadataKeys;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.cluster.Manifests;
@@ -395,7 +396,11 @@ class CommitTest {
   void registrationRetryReturnsTheSameLogAfterAFailover() {
     RegisterRequest request =
         RegisterRequest.newBuilder()
-            .setServer(ServerInfo.newBuilder().setClientAddress("new:1").setPeerAddress("new:2"))
+            .setServer(
+                ServerInfo.newBuilder()
+                    .setClientAddress("new:1")
+                    .setPeerAddress("new:2")
+                    .setMaxClusterVersion(ClusterVersion.LATEST.getNumber()))
             .setToken(7)
             .build();
     int logId = cluster.callAndWait(Methods.REGISTER, request).getLogId();

@@ -14,6 +14,7 @@ import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.metadata.Snapshot;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.ClusterRecord;
@@ -55,7 +56,7 @@ class MetadataFormatTest {
 
   /** Leaves one range open, and one assigned with its records in a closed log. */
   private static Map<String, ByteString> writeExample() {
-    Metadata metadata = new Metadata(Map.of(), new Random(1), 1 << 30);
+    Metadata metadata = new Metadata(Map.of(), new Random(1), 1 << 30, ClusterVersion.V1);
     List<Log> logs = new ArrayList<>();
     for (String host : List.of("a", "b")) {
       Server server =
@@ -245,8 +246,8 @@ class MetadataFormatTest {
     Map<String, ByteString> entries =
         Map.of(
             MetadataKeys.CLUSTER,
-            ClusterRecord.newBuilder().setFormatVersion(5).build().toByteString());
+            ClusterRecord.newBuilder().setFormatVersion(6).build().toByteString());
     assertThatThrownBy(() -> new Metadata(entries, new Random(1), 1 << 30))
-        .hasMessageContaining("format_version=5");
+        .hasMessageContaining("format_version=6");
   }
 }

@@ -3,6 +3,7 @@ package io.rowshard.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.cluster.Manifests;
@@ -77,6 +78,7 @@ public final class ModelServer {
   public boolean opensRanges = true;
   public boolean callsStandbys;
   public long highestVersion;
+  private ClusterVersion maxClusterVersion = ClusterVersion.LATEST;
 
   private final EventLoop loop;
   private final ClusterNetwork network;
@@ -187,13 +189,18 @@ public final class ModelServer {
     network.joinCluster(clusterId);
   }
 
+  /** Stands for a restart with another release, from the next registration on. */
+  public void setMaxClusterVersion(ClusterVersion version) {
+    maxClusterVersion = version;
+  }
+
   public void register() {
     registration = RegisterResponse.getDefaultInstance();
     ranges.clear();
     pendingUpdates.clear();
     RegisterRequest request =
         RegisterRequest.newBuilder()
-            .setServer(info)
+            .setServer(info.toBuilder().setMaxClusterVersion(maxClusterVersion.getNumber()))
             .setToken(loop.getRandom().nextLong())
             .setHighestMetadataVersion(highestVersion)
             .build();

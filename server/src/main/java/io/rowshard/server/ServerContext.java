@@ -1,6 +1,7 @@
 package io.rowshard.server;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.SegmentService;
@@ -33,6 +34,13 @@ public record ServerContext(
     TransferLimiter transferLimiter,
     ServerMetrics metrics,
     LoadMonitor loadMonitor) {
+
+  /**
+   * Returns the features that this server may produce. The gate is thread-safe and stays current.
+   */
+  public FeatureGate getFeatures() {
+    return feature -> identity.getClusterVersion().isEnabled(feature);
+  }
 
   public WriteCall.Factory createWriteCallFactory() {
     return new WriteCall.Factory(

@@ -65,6 +65,7 @@ public final class RetrySchedule {
       case NOT_FOUND -> ErrorCode.TABLE_NOT_FOUND;
       case ALREADY_EXISTS -> ErrorCode.TABLE_EXISTS;
       case UNSUPPORTED -> ErrorCode.UNSUPPORTED;
+      case TIME_UNCONFIRMED -> ErrorCode.TIME_UNCONFIRMED;
       case DISK_FULL, RESOURCE_EXHAUSTED -> ErrorCode.RESOURCE_EXHAUSTED;
       default -> null;
     };

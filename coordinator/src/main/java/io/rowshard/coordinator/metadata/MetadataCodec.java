@@ -13,11 +13,13 @@ import java.util.Map;
 
 /** Decodes stored records. A coordinator that cannot read its metadata must stop. */
 public final class MetadataCodec {
-  /** An earlier reader would lose the pending logs of version 2, and the packed runs of 3. */
-  /** The version of metadata that has held a snapshot or a restored table. */
-  static final int FORMAT_VERSION = 4;
+  /** The format of cluster version 2. Only a finalization or a new cluster stores it. */
+  static final int FORMAT_VERSION = 5;
 
-  /** The version until then, which coordinators that await their upgrade can read. */
+  /** The format of cluster version 1, once the metadata has held a snapshot or a restored table. */
+  static final int SNAPSHOT_FORMAT_VERSION = 4;
+
+  /** The format of cluster version 1 until then. */
   static final int BASE_FORMAT_VERSION = 3;
 
   private MetadataCodec() {}

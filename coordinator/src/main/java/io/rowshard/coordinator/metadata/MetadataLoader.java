@@ -3,6 +3,7 @@ package io.rowshard.coordinator.metadata;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.runtime.EventLoop;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -77,13 +78,17 @@ public final class MetadataLoader implements MetadataStore.ReplicaListener {
     }
   }
 
-  /** Returns the metadata of a term that starts with {@code entries}, and ends the preload. */
+  /**
+   * Returns the metadata of a term that starts with {@code entries}, and ends the preload. The term
+   * chooses the version of a new cluster.
+   */
   public CompletableFuture<Metadata> loadMetadata(Map<String, ByteString> entries) {
     Preload current = preload == null ? new Preload() : preload;
     stopPreload();
     // Only a new cluster draws random numbers, and the loop's generator is not thread-safe.
     return entries.isEmpty()
-        ? CompletableFuture.completedFuture(new Metadata(entries, loop.getRandom(), heapBytes))
+        ? CompletableFuture.completedFuture(
+            new Metadata(entries, loop.getRandom(), heapBytes, ClusterVersion.V1))
         : submitTask(() -> current.takeMetadata(entries));
   }
 

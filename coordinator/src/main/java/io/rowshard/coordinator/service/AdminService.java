@@ -114,6 +114,7 @@ public final class AdminService {
               .addAllExpiredCertificates(
                   CertificateReport.listExpiredCertificates(
                       config, network, metadata, loop.getWallClockMillis()))
+              .setClusterVersion(metadata.getClusterVersion().getNumber())
               .setClocks(clocks.getStatus());
       replicas.addToStatus(status);
       respond(responder, AdminResponse.newBuilder().setStatus(status));
@@ -272,6 +273,7 @@ public final class AdminService {
       }
       case SET_GRANT ->
           metadata.applyOnce(id, () -> tables.setGrant(request.getSetGrant(), baseVersion));
+      case FINALIZE_UPGRADE -> ClusterUpgrade.finalizeUpgrade(metadata);
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());
       default -> throw new RpcException(Code.INVALID_ARGUMENT, "the request has no known command");
     }

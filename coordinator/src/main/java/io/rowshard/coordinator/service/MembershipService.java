@@ -20,6 +20,7 @@ import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.RegisterResponse;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import java.util.List;
@@ -83,6 +84,11 @@ public final class MembershipService {
   }
 
   public void handleRegister(RegisterRequest request, Responder<RegisterResponse> responder) {
+    String refusal = ClusterUpgrade.findRegistrationRefusal(metadata, request.getServer());
+    if (refusal != null) {
+      committer.failAfterCommit(responder, new RpcException(Code.PERMISSION_DENIED, refusal));
+      return;
+    }
     Server server = metadata.getServer(request.getServer().getClientAddress());
     if (server == null || server.registration.getToken() != request.getToken()) {
       if (server != null && detector.isExcluded(server, request.getServer().getIncarnation())) {

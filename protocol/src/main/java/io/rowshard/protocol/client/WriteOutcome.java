@@ -1,6 +1,7 @@
 package io.rowshard.protocol.client;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.ClusterVersion;
 import java.io.IOException;
 
 /**
@@ -76,7 +77,11 @@ public enum WriteOutcome {
    * as unknown, and retries the others. The payload is the nanoseconds since the range opened, in
    * decimal. A younger mutation is retried too, because no earlier owner could save it.
    */
-  PRECEDES_LOSS(12);
+  PRECEDES_LOSS(12),
+  /** As {@link #DENIED}, because the result depends on a step of the clocks that is unconfirmed. */
+  TIME_UNCONFIRMED(13),
+  /** As {@link #DENIED}, because an accepted loss may include the idempotency key. */
+  REPAIR_PENDING(14);
 
   public static final int RESPONSE_HEADER_BYTES = 20;
   public static final int ENTRY_HEADER_BYTES = 13;
@@ -97,7 +102,20 @@ public enum WriteOutcome {
   }
 
   public boolean isRefusal() {
-    return (id >= WRONG_OWNER.id && id <= OVERLOADED.id) || this == PRECEDES_LOSS;
+    return (id >= WRONG_OWNER.id && id <= OVERLOADED.id) || this == PRECEDES_LOSS || isDenial();
+  }
+
+  /** Returns whether this is {@link #DENIED}, or a form of it that names the cause. */
+  public boolean isDenial() {
+    return this == DENIED || this == TIME_UNCONFIRMED || this == REPAIR_PENDING;
+  }
+
+  /**
+   * Returns the form of this outcome for a client that supports {@code clientVersion}. A client
+   * discards a whole response that has an outcome which it does not know.
+   */
+  public WriteOutcome convertForClient(ClusterVersion clientVersion) {
+    return isDenial() && !clientVersion.isAtLeast(ClusterVersion.V2) ? DENIED : this;
   }
 
   public boolean isSaved() {

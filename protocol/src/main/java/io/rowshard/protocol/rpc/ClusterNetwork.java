@@ -2,6 +2,7 @@ package io.rowshard.protocol.rpc;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Release;
 import io.rowshard.protocol.proto.Handshake;
 import io.rowshard.runtime.Address;
@@ -43,6 +44,7 @@ public final class ClusterNetwork implements Network {
         Handshake.newBuilder()
             .setClusterId(clusterId)
             .setReleaseVersion(Release.VERSION)
+            .setMaxClusterVersion(ClusterVersion.LATEST.getNumber())
             .setCertificateExpiryMillis(network.getCertificateExpiryMillis().orElse(0))
             .setProtocolVersion(PROTOCOL_VERSION)
             .setMinProtocolVersion(MIN_PROTOCOL_VERSION)

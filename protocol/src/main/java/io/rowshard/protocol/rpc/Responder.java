@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.PeerIdentity;
 import java.io.IOException;
@@ -27,6 +28,11 @@ public final class Responder<R> {
   /** Returns the cluster that the caller's handshake names, or an empty string. */
   public String getCallerClusterId() {
     return peer.getClusterId();
+  }
+
+  /** Returns the highest cluster version that the caller's release supports. */
+  public ClusterVersion getCallerMaxClusterVersion() {
+    return peer.getMaxClusterVersion();
   }
 
   public RpcPeer getPeer() {

@@ -41,7 +41,9 @@ public final class RpcException extends IOException {
     /** The peer's release lacks the method or an option, so no part of the request ran. */
     UNSUPPORTED(30),
     /** The request exceeds a capacity that only an operator can raise. */
-    RESOURCE_EXHAUSTED(31);
+    RESOURCE_EXHAUSTED(31),
+    /** The answer depends on a step of the clocks that no operator has confirmed. */
+    TIME_UNCONFIRMED(32);
 
     final int id;
 

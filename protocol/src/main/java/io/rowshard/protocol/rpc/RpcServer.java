@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.Message;
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Connection;
@@ -80,6 +81,12 @@ public final class RpcServer {
 
     private Peer(Connection connection) {
       this.connection = connection;
+    }
+
+    ClusterVersion getMaxClusterVersion() {
+      return connection instanceof VerifiedConnection verified
+          ? verified.getPeerMaxClusterVersion()
+          : ClusterVersion.LATEST;
     }
 
     String getClusterId() {

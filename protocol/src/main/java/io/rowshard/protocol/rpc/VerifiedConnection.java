@@ -1,6 +1,7 @@
 package io.rowshard.protocol.rpc;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.Handshake;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Connection;
@@ -61,6 +62,10 @@ final class VerifiedConnection implements Connection, Connection.Handler {
 
   String getPeerClusterId() {
     return peer == null ? "" : peer.getClusterId();
+  }
+
+  ClusterVersion getPeerMaxClusterVersion() {
+    return ClusterVersion.fromNumber(peer == null ? 0 : peer.getMaxClusterVersion());
   }
 
   void sendHandshake() {

@@ -3,6 +3,8 @@ package io.rowshard.server.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Comparators;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.Segments;
@@ -21,12 +23,12 @@ import org.slf4j.LoggerFactory;
  * <p>The file has two blocks that are overwritten alternately, so an update needs no free space and
  * a torn one leaves its predecessor. Each is {@code crc32c:u32 formatVersion:u32
  * metadataVersion:u64 clusterIdLength:u16 clusterId}, padded with zeros; the checksum covers the
- * rest of the block.
+ * rest of the block. {@code formatVersion} is the {@link ClusterVersion}, so a release refuses a
+ * directory that may hold formats which it cannot read.
  */
 public final class IdentityFile {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityFile.class);
   private static final String NAME = "identity";
-  private static final int FORMAT_VERSION = 1;
   private static final int SLOT_COUNT = 2;
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
 
@@ -39,6 +41,8 @@ public final class IdentityFile {
   private String clusterId = "";
   private volatile long metadataVersion;
   private long durableVersion;
+  private ClusterVersion clusterVersion = ClusterVersion.V1;
+  private volatile ClusterVersion durableClusterVersion;
   private int nextSlot;
   private boolean writing;
   private long writeStartNanos;
@@ -65,11 +69,12 @@ public final class IdentityFile {
                 + "' is missing or damaged; copy that file from another server of the cluster that wrote them, or empty the directory");
       }
       for (int slot = 0; slot < SLOT_COUNT; slot++) {
-        writeSlot(slot, "", 0);
+        writeSlot(slot, clusterVersion, "", 0);
       }
     }
     disk.syncDirectory();
     durableVersion = metadataVersion;
+    durableClusterVersion = clusterVersion;
   }
 
   /** Returns the cluster's ID, which is empty until the first registration. */
@@ -82,6 +87,16 @@ public final class IdentityFile {
     this.clusterId = clusterId;
   }
 
+  /** Returns the durable cluster version, whose formats this server may write. Thread-safe. */
+  public ClusterVersion getClusterVersion() {
+    return durableClusterVersion;
+  }
+
+  /** Raises the cluster version, which the next {@link #storeVersion} stores. */
+  public void raiseClusterVersion(ClusterVersion version) {
+    clusterVersion = Comparators.max(clusterVersion, version);
+  }
+
   /** Thread-safe. */
   public long getMetadataVersion() {
     return metadataVersion;
@@ -91,7 +106,7 @@ public final class IdentityFile {
    * Runs {@code action}, possibly at once, when a version of at least {@code version} is durable.
    */
   public void storeVersion(long version, Runnable action) {
-    if (version <= durableVersion) {
+    if (version <= durableVersion && clusterVersion == durableClusterVersion) {
       action.run();
       return;
     }
@@ -122,16 +137,18 @@ public final class IdentityFile {
     int slot = nextSlot;
     String id = clusterId;
     long version = metadataVersion;
+    ClusterVersion format = clusterVersion;
     loop.observe(
-        loop.submit(EventLoop.Pool.LOG, () -> writeSlot(slot, id, version)),
-        this::finishWrite,
+        loop.submit(EventLoop.Pool.LOG, () -> writeSlot(slot, format, id, version)),
+        unused -> finishWrite(format, version),
         failure -> {
           LOG.warn("Cannot store metadata version {}: {}", version, failure.toString());
           loop.schedule(RETRY_NANOS, this::startWrite);
         });
   }
 
-  private void finishWrite(long version) {
+  private void finishWrite(ClusterVersion format, long version) {
+    durableClusterVersion = format;
     durableVersion = version;
     nextSlot = (nextSlot + 1) % SLOT_COUNT;
     writing = false;
@@ -146,17 +163,19 @@ public final class IdentityFile {
       return false;
     }
     int formatVersion = block.position(Integer.BYTES).getInt();
-    if (formatVersion != FORMAT_VERSION) {
+    ClusterVersion format = ClusterVersion.fromNumber(formatVersion);
+    if (formatVersion != format.getNumber()) {
       throw new IOException(
           "file '"
               + NAME
               + "' has format version "
               + formatVersion
-              + ", expected "
-              + FORMAT_VERSION);
+              + ", but this release reads only versions 1 to "
+              + ClusterVersion.LATEST.getNumber());
     }
     long version = block.getLong();
-    if (version > metadataVersion) {
+    if (version > metadataVersion || !clusterVersion.isAtLeast(format)) {
+      clusterVersion = format;
       byte[] id = new byte[block.getShort()];
       block.get(id);
       clusterId = new String(id, UTF_8);
@@ -166,9 +185,10 @@ public final class IdentityFile {
     return true;
   }
 
-  private long writeSlot(int slot, String id, long version) throws IOException {
+  private long writeSlot(int slot, ClusterVersion format, String id, long version)
+      throws IOException {
     byte[] idBytes = id.getBytes(UTF_8);
-    block.clear().putInt(0).putInt(FORMAT_VERSION).putLong(version);
+    block.clear().putInt(0).putInt(format.getNumber()).putLong(version);
     block.putShort((short) idBytes.length).put(idBytes).put(new byte[block.remaining()]);
     block.putInt(0, computeChecksum());
     file.write((long) slot * Disk.BLOCK_BYTES, block.clear());

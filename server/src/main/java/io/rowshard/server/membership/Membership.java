@@ -3,6 +3,7 @@ package io.rowshard.server.membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.HeartbeatResponse;
@@ -115,6 +116,7 @@ public final class Membership {
                     .setRangeMemoryBytes(config.rangeMemoryBytes())
                     .setBorrowableMemoryBytes(config.getBorrowableMemoryBytes())
                     .setDiskFull(context.segments().getDiskStatus().full())
+                    .setMaxClusterVersion(ClusterVersion.LATEST.getNumber())
                     .setIncarnation(incarnation))
             .setToken(context.loop().getRandom().nextLong());
     context
@@ -202,11 +204,16 @@ public final class Membership {
                       .build(),
               waitNanos,
               this::isCurrent,
-              response ->
-                  context
-                      .identity()
-                      .storeVersion(
-                          response.getMetadataVersion(), () -> applyWatchResponse(response)));
+              this::storeWatchResponse);
+    }
+
+    private void storeWatchResponse(WatchResponse response) {
+      IdentityFile identity = context.identity();
+      // A version's features need its migrations, so both take effect in one step of the loop.
+      if (isCurrent() && response.getMap().getComplete()) {
+        identity.raiseClusterVersion(ClusterVersion.fromNumber(response.getClusterVersion()));
+      }
+      identity.storeVersion(response.getMetadataVersion(), () -> applyWatchResponse(response));
     }
 
     private void applyWatchResponse(WatchResponse response) {

@@ -126,7 +126,7 @@ public final class CreditService {
   private @Nullable Refusal findRefusal(RangeKey range, PeerIdentity caller) {
     Owner owner = ownerSupplier.get();
     Refusal refusal = owner == null ? Refusal.WRONG_OWNER : owner.findRefusal(range, caller);
-    return refusal == null || refusal.outcome() == WriteOutcome.DENIED ? null : refusal;
+    return refusal == null || refusal.outcome().isDenial() ? null : refusal;
   }
 
   private RangeStatus getStatus(RangeKey range, PeerIdentity caller) {

@@ -22,7 +22,7 @@ public record Refusal(
    * Returns whether this comes from {@link #failBatch}, which lets the client retry its resolves.
    */
   boolean exemptsResolves() {
-    return outcome == WriteOutcome.DENIED && appliesToBatch && !needsBarrier;
+    return outcome.isDenial() && appliesToBatch && !needsBarrier;
   }
 
   static Refusal retryLater(String reason) {
@@ -41,6 +41,11 @@ public record Refusal(
 
   static Refusal failBatch(String reason) {
     return new Refusal(WriteOutcome.DENIED, reason, true, false);
+  }
+
+  /** Fails one mutation with a {@linkplain WriteOutcome#isDenial denial} that depends on state. */
+  static Refusal denyMutation(WriteOutcome outcome, String reason) {
+    return new Refusal(outcome, reason, false, true);
   }
 
   static Refusal failMutation(String reason) {

@@ -1,5 +1,6 @@
 package io.rowshard.server.write;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -100,6 +101,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
   }
 
   void addOutcome(long sequence, WriteOutcome outcome, byte[] payload) {
+    checkArgument(!outcome.isRefusal(), "outcome=%s must refuse the rest of its batch", outcome);
     revealsState = true;
     outcome.writeEntry(response, sequence, payload);
   }
@@ -113,7 +115,8 @@ public final class WriteCall implements GroupCommitter.Waiter {
   void refuseRemainder(WriteBatch batch, Refusal refusal) {
     MutationView view = new MutationView();
     revealsState |= refusal.needsBarrier();
-    WriteOutcome outcome = refusal.outcome();
+    WriteOutcome outcome =
+        refusal.outcome().convertForClient(responder.getCallerMaxClusterVersion());
     byte[] payload =
         outcome == WriteOutcome.WRONG_OWNER
             ? encodeRedirect(batch)
@@ -124,7 +127,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
       (isRetriable ? WriteOutcome.RETRY : outcome)
           .writeEntry(response, view.getSequence(), payload);
       factory.metrics.refusedRows.increment();
-      if (outcome != WriteOutcome.DENIED && outcome != WriteOutcome.PRECEDES_LOSS) {
+      if (!outcome.isDenial() && outcome != WriteOutcome.PRECEDES_LOSS) {
         payload = NO_PAYLOAD;
       } else if (!refusal.appliesToBatch()) {
         outcome = WriteOutcome.RETRY;

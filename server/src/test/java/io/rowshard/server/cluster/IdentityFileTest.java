@@ -3,6 +3,7 @@ package io.rowshard.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.runtime.Disk;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
@@ -38,6 +39,27 @@ final class IdentityFileTest {
       machine.cutPower();
     }
     assertThat(actedVersion[0]).isPositive();
+  }
+
+  @Property(tries = 200, seed = "1")
+  void powerLossNeverLosesClusterVersionThatWasEnabled(@ForAll long seed) throws IOException {
+    Simulation simulation = new Simulation(seed);
+    SimulatedMachine machine = simulation.addMachine("server");
+    ClusterVersion enabledVersion = ClusterVersion.V1;
+    for (int restart = 0; restart < 6; restart++) {
+      SimulatedProcess process = machine.startProcess();
+      IdentityFile identity = new IdentityFile(process, process.getDisk());
+      assertThat(identity.getClusterVersion()).isGreaterThanOrEqualTo(enabledVersion);
+      // A peer's page of the map can bring the metadata version before the cluster version.
+      identity.storeVersion(1, () -> {});
+      simulation.runFor(Duration.ofMillis(100));
+      identity.raiseClusterVersion(ClusterVersion.V2);
+      identity.verifyWritable(
+          () -> assertThat(identity.getClusterVersion()).isEqualTo(ClusterVersion.V2));
+      simulation.runFor(Duration.ofNanos(simulation.getRandom().nextLong(2_000_000)));
+      enabledVersion = identity.getClusterVersion();
+      machine.cutPower();
+    }
   }
 
   @Test

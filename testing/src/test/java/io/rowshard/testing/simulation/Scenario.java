@@ -17,6 +17,7 @@ import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.client.WriteRequest;
@@ -89,13 +90,28 @@ final class Scenario {
       List<String> racks,
       Consumer<ServerConfig.Builder> overrides,
       boolean isBalancing) {
+    this(seed, racks, overrides, isBalancing, ClusterVersion.LATEST);
+  }
+
+  /** Starts a cluster at {@code initialVersion}, which {@link #finalizeUpgrade} raises. */
+  Scenario(long seed, ClusterVersion initialVersion) {
+    this(seed, Collections.nCopies(5, ""), server -> {}, /* isBalancing= */ false, initialVersion);
+  }
+
+  Scenario(
+      long seed,
+      List<String> racks,
+      Consumer<ServerConfig.Builder> overrides,
+      boolean isBalancing,
+      ClusterVersion initialVersion) {
     simulation = new Simulation(seed, MeteredThread::getWorkCount);
     network = simulation.getNetwork();
     cluster =
         new SimulatedCluster(
             simulation,
             new SimulatedCluster.Settings(
-                coordinator -> coordinator.balancingEnabled(isBalancing),
+                coordinator ->
+                    coordinator.balancingEnabled(isBalancing).initialClusterVersion(initialVersion),
                 server ->
                     overrides.accept(
                         server
@@ -144,6 +160,11 @@ final class Scenario {
    */
   static int getMethodId(ByteBuffer frame) {
     return frame.remaining() < FRAME_HEADER_BYTES ? -1 : frame.get(frame.position() + 1);
+  }
+
+  /** Returns once every server has the latest cluster version. */
+  void finalizeUpgrade() {
+    simulation.await(getAdmin().finalizeUpgrade());
   }
 
   /** Starts a client on a new machine. */

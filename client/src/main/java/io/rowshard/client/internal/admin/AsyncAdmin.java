@@ -570,6 +570,12 @@ public final class AsyncAdmin {
                 response -> operation.complete(response.getStatus())));
   }
 
+  public CompletableFuture<Void> finalizeUpgrade() {
+    AdminRequest.Builder request =
+        AdminRequest.newBuilder().setFinalizeUpgrade(Empty.getDefaultInstance());
+    return runCommand("finalizeUpgrade", operation -> sendCommand(operation, request));
+  }
+
   public CompletableFuture<List<NodeMetrics>> getNodeMetrics() {
     return runOnFreshMap("getNodeMetrics", null, serverCalls::collectMetrics);
   }

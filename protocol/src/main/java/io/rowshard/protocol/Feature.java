@@ -1,0 +1,34 @@
+package io.rowshard.protocol;
+
+/**
+ * A stored format, a stored meaning or an outcome that an earlier release lacks. A node always
+ * reads it, and produces it only once the {@link ClusterVersion} enables it.
+ */
+public enum Feature {
+  /** A large step of the cluster time waits for an operator's confirmation. */
+  TIME_CONFIRMATION(ClusterVersion.V2),
+  /** A mutation that reveals or changes existing values needs its own grant. */
+  UPDATE_GRANT(ClusterVersion.V2),
+  /** After an accepted loss, unknown idempotency keys are refused until the repair ends. */
+  REPAIR_PENDING(ClusterVersion.V2),
+  /** The rule by which a cell's timestamp orders its writes. */
+  CELL_TIMESTAMP_RULE(ClusterVersion.V2),
+  /** An idempotency entry stores its event time. */
+  STORED_EVENT_TIMES(ClusterVersion.V2),
+  /** Other nodes witness the state with which a server is admitted. */
+  ADMISSION_WITNESS(ClusterVersion.V2),
+  /** The rules that relate a restored table to its origin. */
+  RESTORE_ORIGIN_RULES(ClusterVersion.V2),
+  /** Settings in the metadata override those of the nodes. */
+  CLUSTER_SETTINGS(ClusterVersion.V2);
+
+  private final ClusterVersion firstVersion;
+
+  Feature(ClusterVersion firstVersion) {
+    this.firstVersion = firstVersion;
+  }
+
+  public ClusterVersion getFirstVersion() {
+    return firstVersion;
+  }
+}
