@@ -19,9 +19,9 @@ and a lost open segment's window ends only at the acceptance. `accept-loss` wait
 
 **What remains.**
 
-- A key without an event time. Nothing that survives tells it from a new key. Refusing all of them for the retention, a day by default, would leave the ranges closed to such workers,
-  and to the manual's repair. The same holds for an event time that was in the future when a lost *log* stored it; a run's summary records that lead.
+- Nothing that survives tells a key without an event time from a new key, so all are [refused until `finish-repair`](operator-overrides.md).
+- An event time that was in the future when a lost *log* stored it; a run's summary records that lead.
 - Older values and deleted rows reappear. The overwrite or delete is itself the accepted loss, and nothing remains that names its row.
 - Losses that an earlier release accepted have no bound.
 
-**Test.** `AcceptedLossScenarioTest`, of which `replayWithoutEventTimeDoesNotCountTwice` is expected to fail.
+**Test.** `AcceptedLossScenarioTest`.

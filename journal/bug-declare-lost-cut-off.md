@@ -11,7 +11,7 @@
 One case remains: a partition that contains enough witnesses, which means most machines, while an operator declares it lost and continues on the rest or on new servers. From inside, that is indistinguishable from a coordinator outage, so closing it would stop every server 10 s into each such outage. Requiring all witnesses but two narrowed the case, but stopped two racks that had lost the third and the coordinators, which `RackLossScenarioTest` forbids.
 
 No rule on the coordinator's side closes it either. Destroyed machines are as silent as partitioned ones, so a coordinator that refused the declaration could never recover from their destruction.
-The owner must continue in an outage, the coordinator must continue after a destruction, and a partition looks to each like its own case. Only the operator can tell.
+The owner must continue in an outage, the coordinator must continue after a destruction, and a partition looks to each like its own case. Only the operator can tell, and [must now say so](operator-overrides.md).
 
 Servers that are added after the partition do not change this, because the owner never learns of them. Three of five machines stay a majority of their map when the cluster has eight.
 Making the new servers wait until that majority knows them would forbid the replacement of three destroyed machines.

@@ -90,6 +90,7 @@ public final class RowshardCommand {
           ReplicaCommands.DeclareLostCommand.class,
           ReplicaCommands.AcceptLossCommand.class,
           ReplicaCommands.ListLossesCommand.class,
+          ReplicaCommands.FinishRepairCommand.class,
           ServerCommand.class,
           CoordinatorCommand.class,
           WaitReadyCommand.class,

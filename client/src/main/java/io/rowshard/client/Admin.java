@@ -2,6 +2,7 @@ package io.rowshard.client;
 
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.PendingRepairs;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -151,11 +152,17 @@ public interface Admin {
 
   /**
    * Stops recoveries from waiting for the replicas that a running server lacks, and for all
-   * replicas of a server that does not respond. If most servers are declared lost, they must be
-   * stopped, not merely cut off. The newest writes are lost if the other replicas are old or
-   * damaged too.
+   * replicas of a server that does not respond. The newest writes are lost if the other replicas
+   * are old or damaged too. Fails with {@link ErrorCode#INVALID_ARGUMENT} if the silent servers may
+   * be a majority, which needs {@link #declareStoppedMachinesLost}.
    */
   void declareReplicasLost(String... serverAddresses);
+
+  /**
+   * Like {@link #declareReplicasLost}, and asserts that no silent server that is declared lost is
+   * running. A majority that is only cut off goes on acknowledging writes, which are lost.
+   */
+  void declareStoppedMachinesLost(String... serverAddresses);
 
   /**
    * Returns the ranges that have saved writes of which no replica is left, and their times. It
@@ -170,8 +177,32 @@ public interface Admin {
    */
   void acceptDataLoss(LossReport report);
 
-  /** Returns the reports of the last 32 accepted losses, oldest first. */
+  /**
+   * Returns the last 32 reports, oldest first, of accepted losses and of declarations that may have
+   * lost writes undetected. Only the latter have {@code getDeclaredServersList()}.
+   */
+  List<LossReport> listLosses();
+
+  /** Returns the accepted losses among {@link #listLosses}. */
   List<LossReport> listAcceptedLosses();
+
+  /**
+   * Returns the tables that fail writes with {@link ErrorCode#REPAIR_PENDING}, and the servers that
+   * keep their files because they returned after {@link #declareStoppedMachinesLost}.
+   */
+  PendingRepairs listPendingRepairs();
+
+  /**
+   * Asserts that the tables in a result of {@link #listPendingRepairs}, or in a part of it, are
+   * repaired, so that they accept unknown idempotency keys without an event time again. Lets its
+   * servers delete their retained files. A loss that was accepted since stays pending.
+   */
+  void finishRepair(PendingRepairs repairs);
+
+  /** Finishes all pending repairs. */
+  default void finishRepair() {
+    finishRepair(listPendingRepairs());
+  }
 
   /** Returns the active coordinator's view of servers, tables and ranges. */
   ClusterStatus getClusterStatus();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.PendingRepairs;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -162,6 +163,26 @@ final class BlockingAdmin implements Admin {
   @Override
   public void acceptDataLoss(LossReport report) {
     Blocking.await(admin.acceptDataLoss(report));
+  }
+
+  @Override
+  public void declareStoppedMachinesLost(String... serverAddresses) {
+    Blocking.await(admin.declareStoppedMachinesLost(serverAddresses));
+  }
+
+  @Override
+  public PendingRepairs listPendingRepairs() {
+    return Blocking.await(admin.listPendingRepairs());
+  }
+
+  @Override
+  public void finishRepair(PendingRepairs repairs) {
+    Blocking.await(admin.finishRepair(repairs));
+  }
+
+  @Override
+  public List<LossReport> listLosses() {
+    return Blocking.await(admin.listLosses());
   }
 
   @Override

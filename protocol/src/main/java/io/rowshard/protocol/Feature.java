@@ -11,6 +11,8 @@ public enum Feature {
   UPDATE_GRANT(ClusterVersion.V2),
   /** After an accepted loss, unknown idempotency keys are refused until the repair ends. */
   REPAIR_PENDING(ClusterVersion.V2),
+  /** A declaration of lost replicas stores its report, and the servers that it takes as stopped. */
+  DECLARATION_RECORDS(ClusterVersion.V2),
   /** The rule by which a cell's timestamp orders its writes. */
   CELL_TIMESTAMP_RULE(ClusterVersion.V2),
   /** An idempotency entry stores its event time. */

@@ -10,6 +10,7 @@ import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.storage.LostKeys;
 import io.rowshard.storage.ParsedSelection;
 import io.rowshard.storage.RangeStore;
 import java.util.ArrayList;
@@ -104,7 +105,7 @@ public final class FakeStore implements RangeStore {
   public void cancelRead(long readId, PeerIdentity caller) {}
 
   @Override
-  public void setLostEventTimeMillis(long eventTimeMillis) {
+  public void setLostKeys(LostKeys lostKeys) {
     throw new UnsupportedOperationException();
   }
 

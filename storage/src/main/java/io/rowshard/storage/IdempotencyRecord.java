@@ -113,10 +113,18 @@ final class IdempotencyRecord {
    * Returns the rejection of {@code mutation} if an earlier use of its key may be expired or lost.
    */
   static @Nullable Result checkEventTime(
-      MutationView mutation, long cutoffMillis, long lostEventTimeMillis) {
+      MutationView mutation, long cutoffMillis, LostKeys lostKeys) {
     long eventTimeMillis = mutation.getEventTimeMillis();
-    long limitMillis = Math.max(cutoffMillis, lostEventTimeMillis);
-    if (eventTimeMillis == MutationView.NO_TIMESTAMP || eventTimeMillis > limitMillis) {
+    if (eventTimeMillis == MutationView.NO_TIMESTAMP) {
+      return lostKeys.eventTimeMillis() > cutoffMillis && lostKeys.isRepairPending().getAsBoolean()
+          ? new Result.Rejected(
+              WriteOutcome.REPAIR_PENDING,
+              describeKey(mutation)
+                  + " has no event time, and accept-loss may have removed its first use; give it an event time, or repair the range and run 'rowshard finish-repair'")
+          : null;
+    }
+    long limitMillis = Math.max(cutoffMillis, lostKeys.eventTimeMillis());
+    if (eventTimeMillis > limitMillis) {
       return null;
     }
     String detector =

@@ -43,8 +43,8 @@ final class RangeState {
 
   private final boolean isMerged;
 
-  /** See {@link RangeStore#setLostEventTimeMillis}. */
-  long lostEventTimeMillis;
+  /** See {@link RangeStore#setLostKeys}. */
+  LostKeys lostKeys = LostKeys.NONE;
 
   Memtable active;
 

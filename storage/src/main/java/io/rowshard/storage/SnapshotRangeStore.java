@@ -47,7 +47,7 @@ final class SnapshotRangeStore implements RangeStore {
   }
 
   @Override
-  public void setLostEventTimeMillis(long eventTimeMillis) {
+  public void setLostKeys(LostKeys lostKeys) {
     // A snapshot evaluates no mutation.
   }
 

@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.Admin;
 import io.rowshard.client.RowshardException;
+import io.rowshard.client.TableDescription;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.PendingRepairs;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -43,7 +46,7 @@ public final class ReplicaCommands {
       name = "declare-lost",
       description = {
         "Stops recoveries from waiting for the replicas of servers.",
-        "Covers the missing and corrupt replicas of a running server, and all replicas of a server that does not respond. If most servers, not counting those added since, are declared lost, they must be stopped, not merely cut off."
+        "Covers the missing and corrupt replicas of a running server, and all replicas of a server that does not respond."
       })
   public static final class DeclareLostCommand implements Callable<Integer> {
     @Parameters(
@@ -56,6 +59,12 @@ public final class ReplicaCommands {
 
     @Option(names = "--yes", description = "Confirms. Without it, only shows what may be lost.")
     private boolean isConfirmed;
+
+    @Option(
+        names = "--machines-are-stopped",
+        description =
+            "Asserts that the silent servers are stopped, not merely cut off. Needed if they may be a majority.")
+    private boolean areMachinesStopped;
 
     @Mixin private AdminOptions options = new AdminOptions();
 
@@ -76,9 +85,14 @@ public final class ReplicaCommands {
       LossReport report = options.query(admin -> admin.previewReplicaLoss(servers));
       LossReports.printReport(options.output, report, describeRisk(report, names));
       checkArgument(
+          areMachinesStopped || !report.getNeedsStoppedMachines(),
+          "the silent servers may be a majority; if they are only cut off, they go on acknowledging writes, which are lost; stop their machines, and confirm with --machines-are-stopped --yes");
+      checkArgument(
           isConfirmed, "if the disks of %s cannot be brought back, confirm with --yes", names);
       options.apply(
-          admin -> admin.declareReplicasLost(servers),
+          areMachinesStopped
+              ? admin -> admin.declareStoppedMachinesLost(servers)
+              : admin -> admin.declareReplicasLost(servers),
           "declared the affected replicas on " + names + " lost");
       return ExitCode.OK;
     }
@@ -159,7 +173,7 @@ public final class ReplicaCommands {
             report,
             "no data is known to be lost"
                 + pendingNote
-                + "\nthis omits writes that an earlier 'declare-lost' showed as possibly lost undetected");
+                + "\nthis omits writes that an earlier 'declare-lost' showed as possibly lost undetected; see 'rowshard list-losses'");
         return;
       }
       LossReports.printReport(
@@ -175,7 +189,7 @@ public final class ReplicaCommands {
           "the loss becomes permanent, even if a disk returns later; confirm with --yes");
       options.apply(
           admin -> admin.acceptDataLoss(report),
-          "accepted the loss; 'rowshard list-losses' shows this report again");
+          "accepted the loss; 'rowshard list-losses' shows this report again, and 'rowshard finish-repair' ends the repair");
     }
 
     private static String describeUndecidedLogs(LossReport report) {
@@ -201,23 +215,111 @@ public final class ReplicaCommands {
   /** Tells the owners of the data what to repair. */
   @Command(
       name = "list-losses",
-      description = "Shows the tables, key ranges and time windows of the accepted losses.")
+      description =
+          "Shows the tables, key ranges and time windows of accepted and possible losses.")
   public static final class ListLossesCommand implements Runnable {
     @Mixin private AdminOptions options = new AdminOptions();
 
     @Override
     public void run() {
-      List<LossReport> reports = options.query(Admin::listAcceptedLosses);
+      List<LossReport> reports = options.query(Admin::listLosses);
       if (reports.isEmpty() && !options.output.isJson()) {
         options.output.getWriter().println("no loss has been accepted");
       }
       for (LossReport report : reports) {
-        LossReports.printReport(
-            options.output,
-            report,
-            "accepted at %s: %s"
-                .formatted(LossReports.formatTime(report.getTimeMillis()), describeLoss(report)));
+        LossReports.printReport(options.output, report, describeReport(report));
       }
+    }
+
+    private static String describeReport(LossReport report) {
+      String time = LossReports.formatTime(report.getTimeMillis());
+      List<String> lines = new ArrayList<>();
+      lines.add(
+          report.getDeclaredServersCount() == 0
+              ? "accepted at %s: %s".formatted(time, describeLoss(report))
+              : "declared at %s: with the replicas on %s, the writes saved %s may be lost undetected in %s"
+                  .formatted(
+                      time,
+                      String.join(", ", report.getDeclaredServersList()),
+                      LossReports.describeWindow(report.getWindow()),
+                      LossReports.describeRanges(report)));
+      if (report.getUndecidedLogCount() > 0) {
+        lines.add(
+            "this omits %d logs whose recovery was undecided"
+                .formatted(report.getUndecidedLogCount()));
+      }
+      if (report.getReturnedServersCount() > 0) {
+        lines.add(
+            "the window is extended, because %s kept running"
+                .formatted(String.join(", ", report.getReturnedServersList())));
+      }
+      return String.join("\n", lines);
+    }
+  }
+
+  /** Ends the protections that follow a loss. */
+  @Command(
+      name = "finish-repair",
+      description = {
+        "Lets tables accept unknown idempotency keys without an event time again after 'accept-loss'.",
+        "Without a TABLE, it covers all, and releases the files of servers that ran after they were declared as stopped."
+      })
+  public static final class FinishRepairCommand implements Runnable {
+    @Parameters(paramLabel = "TABLE", description = "The repaired tables. Default: all.")
+    private List<String> tables = new ArrayList<>();
+
+    @Option(names = "--yes", description = "Confirms. Without it, only shows what is pending.")
+    private boolean isConfirmed;
+
+    @Mixin private AdminOptions options = new AdminOptions();
+
+    @Override
+    public void run() {
+      PendingRepairs repairs = options.query(this::selectRepairs);
+      List<String> effects = new ArrayList<>();
+      repairs
+          .getTablesList()
+          .forEach(
+              table ->
+                  effects.add(
+                      "table '%s' counts a replay of a lost key without an event time again"
+                          .formatted(table.getName())));
+      repairs
+          .getServersList()
+          .forEach(
+              server ->
+                  effects.add(
+                      "server %s deletes the files that may hold lost writes"
+                          .formatted(server.getAddress())));
+      if (effects.isEmpty()) {
+        options.output.printResult(
+            "no repair is pending", Map.of("result", "no repair is pending"));
+        return;
+      }
+      checkArgument(
+          isConfirmed,
+          "after this command, %s; follow 'Repair after a loss' in docs/failures.md, and confirm with --yes",
+          String.join(", and ", effects));
+      options.apply(
+          admin -> admin.finishRepair(repairs),
+          "finished the repair of %d tables, and released the files of %d servers"
+              .formatted(repairs.getTablesCount(), repairs.getServersCount()));
+    }
+
+    private PendingRepairs selectRepairs(Admin admin) {
+      PendingRepairs repairs = admin.listPendingRepairs();
+      if (tables.isEmpty()) {
+        return repairs;
+      }
+      List<String> names = admin.listTables().stream().map(TableDescription::name).toList();
+      tables.forEach(
+          table -> checkArgument(names.contains(table), "table '%s' does not exist", table));
+      return PendingRepairs.newBuilder()
+          .addAllTables(
+              repairs.getTablesList().stream()
+                  .filter(table -> tables.contains(table.getName()))
+                  .toList())
+          .build();
     }
   }
 

@@ -7,9 +7,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The reports of the latest losses of data that an operator has accepted. */
+/**
+ * The reports of the latest losses of data that an operator has accepted, or has risked by a
+ * declaration.
+ */
 public final class LossHistory {
   /** At their largest size, all reports fit in one response. */
   static final int MAX_REPORT_COUNT = 32;
@@ -39,11 +43,25 @@ public final class LossHistory {
         .toList();
   }
 
+  /** Returns the ID that the next report will have. */
+  public int getNextId() {
+    return reportsById.isEmpty() ? 1 : reportsById.lastKey() + 1;
+  }
+
+  /** Replaces each report from {@code firstId} on with the result of {@code update}. */
+  public void updateReports(int firstId, UnaryOperator<LossReport> update) {
+    for (Map.Entry<Integer, ByteString> entry :
+        new TreeMap<>(reportsById.tailMap(firstId)).entrySet()) {
+      LossReport report = MetadataCodec.decode(LossReport.parser(), entry.getValue());
+      LossReport updated = update.apply(report);
+      if (!updated.equals(report)) {
+        putReport(entry.getKey(), updated);
+      }
+    }
+  }
+
   public void addReport(LossReport report) {
-    int id = reportsById.isEmpty() ? 1 : reportsById.lastKey() + 1;
-    ByteString value = truncateReport(report).toByteString();
-    indexReport(id, value);
-    entryWriter.accept(MetadataKeys.LOSS + id, value);
+    putReport(getNextId(), report);
     if (reportsById.size() > MAX_REPORT_COUNT) {
       Map.Entry<Integer, ByteString> oldest = reportsById.pollFirstEntry();
       budget.countRecord(oldest.getValue().size(), -1);
@@ -51,8 +69,17 @@ public final class LossHistory {
     }
   }
 
+  private void putReport(int id, LossReport report) {
+    ByteString value = truncateReport(report).toByteString();
+    indexReport(id, value);
+    entryWriter.accept(MetadataKeys.LOSS + id, value);
+  }
+
   private void indexReport(int id, ByteString value) {
-    reportsById.put(id, value);
+    ByteString previous = reportsById.put(id, value);
+    if (previous != null) {
+      budget.countRecord(previous.size(), -1);
+    }
     budget.countRecord(value.size(), 1);
   }
 

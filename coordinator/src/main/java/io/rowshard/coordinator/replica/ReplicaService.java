@@ -7,6 +7,7 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.LogChain;
 import io.rowshard.protocol.cluster.Replicas;
@@ -19,6 +20,7 @@ import io.rowshard.protocol.proto.CommandId;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.PendingRepairs;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ReplicaCommand;
 import io.rowshard.protocol.proto.ReplicaCounts;
@@ -39,6 +41,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -59,6 +62,8 @@ public final class ReplicaService {
   private final BlockedRecoveries blockedRecoveries;
   private final LossRecorder recorder;
   private final UnfencedLogs unfencedLogs;
+  private final TableRepairs tableRepairs;
+  private final StoppedServers stoppedServers;
   private final Long2ObjectLinkedOpenHashMap<ReplicaOperation> operationsByToken =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -74,7 +79,9 @@ public final class ReplicaService {
     this.metadataReplication = metadataReplication;
     auditor = new ReplicaAuditor(loop, metadata, channelFactory);
     blockedRecoveries = new BlockedRecoveries(metadata);
-    recorder = new LossRecorder(metadata, assigner, auditor);
+    tableRepairs = new TableRepairs(metadata);
+    stoppedServers = new StoppedServers(metadata);
+    recorder = new LossRecorder(metadata, assigner, auditor, tableRepairs);
     unfencedLogs = new UnfencedLogs(loop, metadata, assigner);
   }
 
@@ -83,9 +90,15 @@ public final class ReplicaService {
     auditor.auditServers();
     recorder.withdrawObsoleteDeclarations();
     unfencedLogs.observeOwners();
+    stoppedServers.endExtendedWindows(clusterTime.get().getLatestMillis());
+  }
+
+  public StoppedServers getStoppedServers() {
+    return stoppedServers;
   }
 
   public void recordHeartbeat(Server server, ReplicaReport report) {
+    stoppedServers.recordContact(server, server.info.getIncarnation());
     auditor.recordDamageVersion(server, report.getDamageVersion());
     blockedRecoveries.recordReports(server, report.getBlockedRecoveriesList());
   }
@@ -108,7 +121,12 @@ public final class ReplicaService {
           auditor.countReplicas(
               requireNonNull(metadata.getServer(server.getServer().getServerId()))));
     }
-    status.setReplicas(buildStatus());
+    status.setReplicas(
+        buildStatus().toBuilder()
+            .setPendingRepairs(
+                PendingRepairs.newBuilder()
+                    .addAllTables(tableRepairs.listPendingRepairs())
+                    .addAllServers(stoppedServers.listReturnedServers())));
   }
 
   public ReplicaStatus buildStatus() {
@@ -147,7 +165,8 @@ public final class ReplicaService {
                     metadata.getServers(),
                     () -> findAcceptanceWaitReason(command.getAcceptLoss()),
                     () -> planAcceptance(command.getAcceptLoss()));
-            case LIST_ACCEPTED_LOSSES -> startListing();
+            case LIST_ACCEPTED_LOSSES -> startListing(command.getIncludesDeclarations());
+            case FINISH_REPAIR -> finishRepair(command.getFinishRepair());
             case ACTION_NOT_SET ->
                 throw new RpcException(
                     Code.INVALID_ARGUMENT, "the replica command has no known action");
@@ -196,7 +215,13 @@ public final class ReplicaService {
         : "coordinator " + coordinators.get(0) + " does not replicate the metadata";
   }
 
-  private ReplicaOperation startListing() {
+  private ReplicaOperation finishRepair(PendingRepairs repairs) {
+    repairs.getTablesList().forEach(tableRepairs::finishRepair);
+    repairs.getServersList().forEach(stoppedServers::releaseFiles);
+    return () -> null;
+  }
+
+  private ReplicaOperation startListing(boolean includesDeclarations) {
     return new ReplicaOperation() {
       @Override
       public @Nullable String advanceCommand() {
@@ -206,7 +231,10 @@ public final class ReplicaService {
       @Override
       public AdminResponse.Builder buildResponse() {
         return AdminResponse.newBuilder()
-            .addAllAcceptedLosses(metadata.getLossHistory().listReports());
+            .addAllAcceptedLosses(
+                metadata.getLossHistory().listReports().stream()
+                    .filter(report -> includesDeclarations || report.getDeclaredServersCount() == 0)
+                    .toList());
       }
     };
   }
@@ -229,11 +257,21 @@ public final class ReplicaService {
     return new LossOperation(
         auditor,
         servers,
-        () -> unfencedLogs.findWaitReason(servers, command.getConfirmed()),
-        () -> planDeclaration(servers, command.getConfirmed(), id));
+        () ->
+            lacksAssertion(command, unfencedLogs.needsStoppedMachines(servers))
+                ? null // The conclusion refuses the command, so it revokes no lease.
+                : unfencedLogs.findWaitReason(servers, command.getConfirmed()),
+        () -> planDeclaration(servers, command, id));
   }
 
-  private LossOperation.Plan planDeclaration(Set<Server> servers, boolean confirmed, CommandId id) {
+  private static boolean lacksAssertion(
+      ReplicaCommand.DeclareLost command, boolean needsStoppedMachines) {
+    return needsStoppedMachines && command.getConfirmed() && !command.getMachinesAreStopped();
+  }
+
+  private LossOperation.Plan planDeclaration(
+      Set<Server> servers, ReplicaCommand.DeclareLost command, CommandId id) {
+    boolean needsStoppedMachines = unfencedLogs.needsStoppedMachines(servers);
     Int2ObjectMap<LossDeclaration> declarations = new Int2ObjectLinkedOpenHashMap<>();
     for (Server server : servers) {
       declarations.put(server.id, LossDeclaration.create(server, metadata, auditor));
@@ -266,16 +304,39 @@ public final class ReplicaService {
         survey,
         /* emptySurveyWaitReason= */ null,
         () -> {
-          if (confirmed) {
-            metadata.applyOnce(
-                id, () -> declarations.values().forEach(recorder::declareReplicasLost));
+          if (lacksAssertion(command, needsStoppedMachines)) {
+            throw new RpcException(
+                Code.INVALID_ARGUMENT,
+                "the silent servers may be a majority that is only cut off, and whose writes would be lost; stop their machines, and confirm that with --machines-are-stopped");
           }
-          return survey
-              .buildReport(clusterTime.get().getLatestMillis(), LongSet.of())
-              .setReplicaCount(
-                  declarations.values().stream().mapToInt(LossDeclaration::replicaCount).sum())
-              .build();
+          LossReport report =
+              survey
+                  .buildReport(clusterTime.get().getLatestMillis(), LongSet.of())
+                  .setReplicaCount(
+                      declarations.values().stream().mapToInt(LossDeclaration::replicaCount).sum())
+                  .addAllDeclaredServers(servers.stream().map(Server::toString).toList())
+                  .setNeedsStoppedMachines(needsStoppedMachines)
+                  .build();
+          if (command.getConfirmed()) {
+            metadata.applyOnce(id, () -> applyDeclarations(declarations.values(), report));
+          }
+          return report;
         });
+  }
+
+  private void applyDeclarations(Collection<LossDeclaration> declarations, LossReport report) {
+    boolean isNew = false;
+    for (LossDeclaration declaration : declarations) {
+      isNew |= recorder.declareReplicasLost(declaration);
+    }
+    if (metadata.getClusterVersion().isEnabled(Feature.DECLARATION_RECORDS)) {
+      if (report.getNeedsStoppedMachines()) {
+        stoppedServers.recordAssertion();
+      }
+      if (isNew && report.hasWindow()) {
+        metadata.getLossHistory().addReport(report);
+      }
+    }
   }
 
   private @Nullable String findAcceptanceWaitReason(ReplicaCommand.AcceptLoss command) {

@@ -94,19 +94,10 @@ final class UnfencedLogs {
    * isConfirmed}, this revokes the leases of owners that are not evicted.
    */
   @Nullable String findWaitReason(Set<Server> servers, boolean isConfirmed) {
-    observeOwners();
-    Predicate<Server> isDeclared =
-        server ->
-            !server.isResponsive() && (servers.contains(server) || server.info.getDeclaredLost());
-    List<LeaseWait> waits =
-        metadata.getLogs().stream()
-            .filter(log -> !log.server.isResponsive() && escapesFence(log, isDeclared))
-            .map(log -> requireNonNull(waitsByOwner.get(log.server)))
-            .distinct()
-            .toList();
+    List<LeaseWait> waits = listWaits(servers);
     for (LeaseWait wait : waits) {
-      // Only an operator can know that a silent majority has stopped.
-      List<Server> undeclared = wait.renewingServers.stream().filter(isDeclared.negate()).toList();
+      List<Server> undeclared =
+          wait.renewingServers.stream().filter(server -> !isDeclared(server, servers)).toList();
       if (!undeclared.isEmpty()) {
         return "the servers %s may renew the lease of server %s; reconnect them, or stop them and declare them lost too"
             .formatted(undeclared, wait.owner);
@@ -122,6 +113,35 @@ final class UnfencedLogs {
     return reason;
   }
 
+  /**
+   * Returns whether declaring {@code servers} lost gives up a log whose lease a silent majority can
+   * renew forever. Only an operator can know that those servers have stopped.
+   */
+  boolean needsStoppedMachines(Set<Server> servers) {
+    return servers.stream()
+            .anyMatch(server -> !server.isResponsive() && !server.info.getDeclaredLost())
+        && listWaits(servers).stream()
+            .map(wait -> wait.renewingServers)
+            .anyMatch(
+                renewing ->
+                    !renewing.isEmpty()
+                        && renewing.stream().allMatch(server -> isDeclared(server, servers)));
+  }
+
+  /** Returns the waits for the silent owners that escape a fence once {@code servers} are lost. */
+  private List<LeaseWait> listWaits(Set<Server> servers) {
+    observeOwners();
+    return metadata.getLogs().stream()
+        .filter(log -> !log.server.isResponsive() && escapesFence(log, servers))
+        .map(log -> requireNonNull(waitsByOwner.get(log.server)))
+        .distinct()
+        .toList();
+  }
+
+  private static boolean isDeclared(Server server, Set<Server> servers) {
+    return !server.isResponsive() && (servers.contains(server) || server.info.getDeclaredLost());
+  }
+
   /** Unlike an eviction, this needs no other server to take the owner's ranges. */
   private LeaseWait revokeLease(Server owner) {
     assigner.restartLog(owner);
@@ -131,11 +151,11 @@ final class UnfencedLogs {
     return wait;
   }
 
-  private boolean escapesFence(Log log, Predicate<Server> isDeclared) {
+  private boolean escapesFence(Log log, Set<Server> servers) {
     Predicate<SegmentReplica> mayAcknowledge =
         replica -> {
           Server holder = requireNonNull(metadata.getServer(replica.getServerId()));
-          return isDeclared.test(holder)
+          return isDeclared(holder, servers)
               && holder.info.getIncarnation() == replica.getIncarnation();
         };
     return log.record.getManifest().getSegmentsList().stream()

@@ -255,7 +255,10 @@ public final class AdminService {
         return awaitServerState(request.getSetServerState());
       }
       case REPLICA_COMMAND -> {
-        return startReplicaCommand(request.getReplicaCommand(), id, baseVersion);
+        Operation operation = startReplicaCommand(request.getReplicaCommand(), id, baseVersion);
+        if (!request.getReplicaCommand().hasFinishRepair()) { // That waits like a table's change.
+          return operation;
+        }
       }
       case CHANGE_TABLE -> {
         if (request.getChangeTable().getReplaceSchema().hasTimeToLiveMillis()) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.PurgeWait;
@@ -67,6 +68,13 @@ final class FileSweep {
 
   /** Returns what the sweep waits for, or null if every server with an open log is swept. */
   @Nullable PurgeWait advanceSweep() {
+    for (Server server : metadata.getServers()) {
+      if (server.registration.getRetainsFiles()) {
+        return PurgeWait.newBuilder()
+            .setReason("server %s keeps its files until 'rowshard finish-repair'".formatted(server))
+            .build();
+      }
+    }
     pendingLogs.keySet().removeIf(Log::isClosed);
     while (pendingLogs.isEmpty()) {
       if (step == Step.DELETE_GARBAGE) {

@@ -110,6 +110,9 @@ public final class MembershipService {
   }
 
   private Server registerServer(@Nullable Server previous, RegisterRequest request) {
+    if (previous != null) {
+      replicas.getStoppedServers().recordContact(previous, request.getServer().getIncarnation());
+    }
     Server server =
         metadata.putServer(
             request.getServer().toBuilder()
@@ -156,7 +159,11 @@ public final class MembershipService {
     }
     expiryTime.addTimes(response, log, clocks.getTime());
     // Only committed transactions add to this list, so the response need not wait.
-    response.addAllGarbageFileIds(server.garbageFileIds);
+    server
+        .garbageFileIds
+        .longStream()
+        .filter(fileId -> !replicas.getStoppedServers().isRetained(server, fileId))
+        .forEach(response::addGarbageFileIds);
     server.garbageFileIds.clear();
     responder.respond(
         response

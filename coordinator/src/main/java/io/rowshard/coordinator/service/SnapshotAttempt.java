@@ -191,7 +191,7 @@ final class SnapshotAttempt {
     RangeRecord.Builder copy = RangeRecord.newBuilder();
     if (source.hasLossBound()) {
       // The epoch concerns only sessions, and may belong to another cluster.
-      copy.getLossBoundBuilder().setEventTimeMillis(source.getLossBound().getEventTimeMillis());
+      copy.setLossBound(source.getLossBound().toBuilder().clearRangeId().clearEpoch());
     }
     return copy.setTableId(table.getInfo().getTableId())
         .setStartKey(source.getStartKey())

@@ -1,7 +1,9 @@
 package io.rowshard.node.http;
 
+import com.google.common.collect.Lists;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.BlockedRecovery;
+import io.rowshard.protocol.proto.PendingRepairs;
 import io.rowshard.protocol.proto.ReplicaCounts;
 import io.rowshard.protocol.proto.ReplicaStatus;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The state of all referenced replicas, as a part of {@link StatusReport}.
@@ -61,7 +64,10 @@ public record ReplicaSummary(
         Counts.create(status.getCounts()),
         status.getUnreadableFileCount(),
         blockedLogs,
-        listActions(blockedLogs, status.getUnreadableRunCount()));
+        Stream.concat(
+                listActions(blockedLogs, status.getUnreadableRunCount()).stream(),
+                listRepairActions(status.getPendingRepairs()).stream())
+            .toList());
   }
 
   static List<String> findProblems(ReplicaStatus status) {
@@ -78,7 +84,28 @@ public record ReplicaSummary(
     if (status.getBlockedRecoveriesCount() > 0) {
       problems.add("recovery of " + status.getBlockedRecoveriesCount() + " logs blocked");
     }
+    if (status.getPendingRepairs().getServersCount() > 0) {
+      problems.add(
+          status.getPendingRepairs().getServersCount()
+              + " servers ran after they were declared as stopped");
+    }
     return problems;
+  }
+
+  private static List<String> listRepairActions(PendingRepairs repairs) {
+    List<String> actions = new ArrayList<>();
+    if (repairs.getServersCount() > 0) {
+      actions.add(
+          "The servers %s may have acknowledged writes after they were declared lost, and keep their files. Repair what 'rowshard list-losses' shows, then run 'rowshard finish-repair'."
+              .formatted(
+                  Lists.transform(repairs.getServersList(), PendingRepairs.Server::getAddress)));
+    }
+    if (repairs.getTablesCount() > 0) {
+      actions.add(
+          "After a loss, the tables %s refuse unknown idempotency keys without an event time. Repair them, then run 'rowshard finish-repair'."
+              .formatted(Lists.transform(repairs.getTablesList(), PendingRepairs.Table::getName)));
+    }
+    return actions;
   }
 
   /** Declarations come first, because the extent of a loss is known only after them. */

@@ -80,7 +80,10 @@ public enum WriteOutcome {
   PRECEDES_LOSS(12),
   /** As {@link #DENIED}, because the result depends on a step of the clocks that is unconfirmed. */
   TIME_UNCONFIRMED(13),
-  /** As {@link #DENIED}, because an accepted loss may include the idempotency key. */
+  /**
+   * As {@link #REJECTED}, because an accepted loss may include the idempotency key. As a refusal,
+   * it would cost the rest of its batch one attempt for each such key.
+   */
   REPAIR_PENDING(14);
 
   public static final int RESPONSE_HEADER_BYTES = 20;
@@ -107,7 +110,7 @@ public enum WriteOutcome {
 
   /** Returns whether this is {@link #DENIED}, or a form of it that names the cause. */
   public boolean isDenial() {
-    return this == DENIED || this == TIME_UNCONFIRMED || this == REPAIR_PENDING;
+    return this == DENIED || this == TIME_UNCONFIRMED;
   }
 
   /**
@@ -115,7 +118,7 @@ public enum WriteOutcome {
    * discards a whole response that has an outcome which it does not know.
    */
   public WriteOutcome convertForClient(ClusterVersion clientVersion) {
-    return isDenial() && !clientVersion.isAtLeast(ClusterVersion.V2) ? DENIED : this;
+    return id > PRECEDES_LOSS.id && !clientVersion.isAtLeast(ClusterVersion.V2) ? DENIED : this;
   }
 
   public boolean isSaved() {

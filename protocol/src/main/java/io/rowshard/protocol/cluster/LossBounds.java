@@ -3,6 +3,7 @@ package io.rowshard.protocol.cluster;
 import com.google.common.collect.Comparators;
 import io.rowshard.protocol.client.RangeEpoch;
 import io.rowshard.protocol.proto.LossBound;
+import io.rowshard.protocol.proto.TableInfo;
 
 /** Operations on the bound of a range's accepted losses. */
 public final class LossBounds {
@@ -20,6 +21,12 @@ public final class LossBounds {
         .setRangeId(lastEpoch.rangeId())
         .setEpoch(lastEpoch.epoch())
         .setEventTimeMillis(Math.max(first.getEventTimeMillis(), second.getEventTimeMillis()))
+        .setLossNumber(Math.max(first.getLossNumber(), second.getLossNumber()))
         .build();
+  }
+
+  /** Returns whether no operator has finished the repair of a loss in a range of {@code table}. */
+  public static boolean isUnrepaired(LossBound bound, TableInfo table) {
+    return bound.getLossNumber() > table.getRepairedLossNumber();
   }
 }

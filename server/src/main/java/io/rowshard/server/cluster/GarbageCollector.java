@@ -25,6 +25,7 @@ public final class GarbageCollector {
   private final CoordinatorClient coordinator;
   private final IdentityFile identity;
   private final ServerMetrics metrics;
+  private final int logId;
   private long nextScanNanos;
   private boolean scanning;
 
@@ -34,7 +35,9 @@ public final class GarbageCollector {
       SegmentService segments,
       CoordinatorClient coordinator,
       IdentityFile identity,
-      ServerMetrics metrics) {
+      ServerMetrics metrics,
+      int logId) {
+    this.logId = logId;
     this.config = config;
     this.loop = loop;
     this.segments = segments;
@@ -71,6 +74,7 @@ public final class GarbageCollector {
     FileIdList request =
         FileIdList.newBuilder()
             .addAllFileIds(pages.next())
+            .setLogId(logId)
             .setHighestMetadataVersion(identity.getMetadataVersion())
             .build();
     coordinator.call(

@@ -16,6 +16,16 @@ final class CommitMarks {
   private List<CommitMark> marks = List.of();
 
   /**
+   * Records the start of a log that opened before the cluster time was known. Call this before the
+   * log has a range, so that the mark precedes every write.
+   */
+  void markStart(long nowMillis) {
+    if (marks.isEmpty()) {
+      marks = List.of(CommitMark.newBuilder().setTimeMillis(nowMillis).build());
+    }
+  }
+
+  /**
    * Returns {@code manifest} with the marks. Its committed LSN must be that of {@code nowMillis},
    * which is 0 if the cluster time is unknown.
    */

@@ -38,7 +38,8 @@ public record RetainedOutcome(
           WriteOutcome.DUPLICATE,
           WriteOutcome.UNKNOWN,
           WriteOutcome.KEY_CONFLICT,
-          WriteOutcome.KEY_EXPIRED);
+          WriteOutcome.KEY_EXPIRED,
+          WriteOutcome.REPAIR_PENDING);
 
   public RetainedOutcome {
     checkArgument(STORED_OUTCOMES.contains(outcome), "outcome %s cannot be retained", outcome);

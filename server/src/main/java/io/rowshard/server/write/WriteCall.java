@@ -106,6 +106,11 @@ public final class WriteCall implements GroupCommitter.Waiter {
     outcome.writeEntry(response, sequence, payload);
   }
 
+  /** Returns whether the client's release can read {@code outcome}. */
+  boolean supportsOutcome(WriteOutcome outcome) {
+    return outcome.convertForClient(responder.getCallerMaxClusterVersion()) == outcome;
+  }
+
   /** Counts a row that the metrics report once it is committed. */
   void countAppliedRow(Range range, MutationView mutation) {
     load.addRow(range, mutation);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rowshard.protocol.proto.CommitMark;
 import io.rowshard.protocol.proto.LogManifest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommitMarksTest {
   private final CommitMarks marks = new CommitMarks();
@@ -29,18 +28,16 @@ class CommitMarksTest {
         .containsExactly(301L, 591L, 601L, 2001L);
   }
 
-  /** That mark would start the window of a range that has flushed beyond it. */
   @Test
-  @ExpectedToFail(
-      value = "The first mark is dropped if it lies above every boundary",
-      withExceptions = AssertionError.class)
-  void keepsTheFirstMarkOfALogThatOpenedWithoutTheClusterTime() {
+  void keepsTheStartOfALogThatOpenedWithoutTheClusterTime() {
     marks.addMarks(manifest.build(), 0);
+    marks.markStart(5);
     marks.addMarks(manifest.setCommittedLsn(10).build(), 11);
+    marks.markStart(15);
 
     assertThat(marks.addMarks(manifest.setCommittedLsn(20).build(), 21).getCommitMarksList())
-        .extracting(CommitMark::getTimeMillis)
-        .contains(11L);
+        .first()
+        .isEqualTo(CommitMark.newBuilder().setLsn(0).setTimeMillis(5).build());
   }
 
   @Test

@@ -153,7 +153,33 @@ final class ReplicaFaults {
     verifyRows(2 * ROW_COUNT);
     CommandResult cell = runCommand("get", TABLE, TEXT_KEY);
     verify(cell.output.contains("flushed,kept"), "the appended cell is wrong: %s", cell);
-    verifyWindowCovers(runCommand("list-losses"), afterLoss, beforeLoss);
+    CommandResult losses = runCommand("list-losses");
+    verifyWindowCovers(losses.skipTo("accepted at"), afterLoss, beforeLoss);
+    verifyRepair();
+  }
+
+  /** Follows the manual's steps for a counter. */
+  private void verifyRepair() {
+    String[] increment = {"increment", TABLE, TEXT_KEY, "count=1", "--idempotency-key=event"};
+    CommandResult refused = runCommand(increment);
+    verify(
+        refused.exitCode == 1 && refused.output.contains("finish-repair"),
+        "an unknown key without an event time must fail, but gave %s",
+        refused);
+    CommandResult repair =
+        runCommand(
+            "increment",
+            TABLE,
+            TEXT_KEY,
+            "count=1",
+            "--idempotency-key=repair",
+            "--event-time=" + Instant.now());
+    verify(repair.exitCode == 0, "the increment with an event time failed: %s", repair);
+    CommandResult preview = runCommand("finish-repair", TABLE);
+    verify(preview.exitCode == 2, "finish-repair must ask for --yes, but gave %s", preview);
+    runCommand("finish-repair", "--yes");
+    CommandResult accepted = runCommand(increment);
+    verify(accepted.exitCode == 0, "the increment after finish-repair failed: %s", accepted);
   }
 
   /** The owner saves rows without a coordinator, and then every replica loses them. */
@@ -178,6 +204,7 @@ final class ReplicaFaults {
     verifyWindowCovers(runCommand(command), firstWrite, lastWrite);
     runConfirmedCommand(command);
     verifyRows(ROW_COUNT);
+    verifyWindowCovers(runCommand("list-losses"), firstWrite, lastWrite);
   }
 
   /** Each disk is emptied as soon as the status is healthy again. */
@@ -330,6 +357,11 @@ final class ReplicaFaults {
   }
 
   private record CommandResult(int exitCode, String output) {
+    CommandResult skipTo(String text) {
+      verify(output.contains(text), "the output lacks '%s': %s", text, this);
+      return new CommandResult(exitCode, output.substring(output.indexOf(text)));
+    }
+
     boolean listsTable() {
       return output.contains("\n" + TABLE + " ");
     }

@@ -11,28 +11,36 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import com.google.common.primitives.Bytes;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
+import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.PendingRepairs;
 import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** An increment is repeated after the loss of its run, although a later value includes it. */
 @ForEachSeed
 final class AcceptedLossScenarioTest {
-  private final Scenario scenario;
-  private final Simulation simulation;
-  private final OpenBugSteps steps;
+  private final long seed;
+  private Scenario scenario;
+  private Simulation simulation;
+  private OpenBugSteps steps;
 
   AcceptedLossScenarioTest(long seed) {
-    scenario = new Scenario(seed);
+    this.seed = seed;
+    startCluster(ClusterVersion.LATEST);
+  }
+
+  private void startCluster(ClusterVersion version) {
+    scenario = new Scenario(seed, version);
     simulation = scenario.simulation;
     steps = new OpenBugSteps(scenario);
   }
@@ -158,18 +166,121 @@ final class AcceptedLossScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without an event time, a lost idempotency key is indistinguishable from a new one",
-      withExceptions = MultipleFailuresError.class)
   void replayWithoutEventTimeDoesNotCountTwice() {
-    Increment increment = createIncrement(1).idempotencyKey(toBytes("event"));
+    Increment increment = createIncrementWithoutEventTime(TABLE, "event");
     scenario.save(increment);
     loseRunBeforeIncrement(10);
 
-    CompletableFuture<WriteResult> replay = scenario.client.write(increment);
-    simulation.runUntil(replay::isDone); // A refusal is permitted.
+    assertRepairPending(increment);
 
-    assertSoftly(softly -> softly.assertThat(scenario.readRow().getLong("count")).isEqualTo(11));
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(11);
+  }
+
+  @Test
+  void pendingRepairDelaysNoOtherWriteOfTheBatch() {
+    scenario.save(createIncrement(1));
+    loseRunBeforeIncrement(10);
+    List<CompletableFuture<WriteResult>> refused =
+        IntStream.range(0, 2_000)
+            .mapToObj(
+                index ->
+                    scenario.client.write(createIncrementWithoutEventTime(TABLE, "event-" + index)))
+            .toList();
+
+    simulation.await(scenario.client.write(createIncrement(100)), Duration.ofSeconds(2));
+
+    assertThat(refused)
+        .map(write -> scenario.awaitFailure(write).getCode())
+        .containsOnly(ErrorCode.REPAIR_PENDING);
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(111);
+  }
+
+  @Test
+  void repairStaysPendingInSplitRangesAndRestoredTablesUntilEachIsFinished() {
+    scenario.save(createIncrement(1));
+    loseRunBeforeIncrement(10);
+    simulation.await(scenario.startSplit());
+    simulation.await(scenario.getAdmin().createSnapshot("first", List.of(TABLE)));
+    assertRepairPending(createIncrementWithoutEventTime(TABLE, "event"));
+
+    finishRepair(listPendingRepairs());
+    simulation.await(scenario.getAdmin().createSnapshot("second", List.of(TABLE)));
+    simulation.await(scenario.getAdmin().restoreSnapshot("first", TABLE, "unrepaired"));
+    simulation.await(scenario.getAdmin().restoreSnapshot("second", TABLE, "repaired"));
+
+    assertRepairPending(createIncrementWithoutEventTime("unrepaired", "event"));
+    assertThat(listPendingRepairs().getTablesList())
+        .map(PendingRepairs.Table::getName)
+        .containsExactly("unrepaired");
+    for (String table : List.of(TABLE, "repaired")) {
+      assertThat(scenario.save(createIncrementWithoutEventTime(table, "event")).getLong("count"))
+          .isEqualTo(12);
+    }
+  }
+
+  @Test
+  void delayedFinishDoesNotCoverALaterLoss() {
+    scenario.save(createIncrement(1));
+    loseRunBeforeIncrement(10);
+    PendingRepairs firstRepair = listPendingRepairs();
+    scenario.flushTable();
+    simulation.await(scenario.observer.write(createIncrement(-10)));
+    loseRunBeforeIncrement(20);
+
+    finishRepair(firstRepair);
+
+    assertRepairPending(createIncrementWithoutEventTime(TABLE, "event"));
+    finishRepair(listPendingRepairs());
+    assertThat(scenario.save(createIncrementWithoutEventTime(TABLE, "event")).getLong("count"))
+        .isEqualTo(22);
+  }
+
+  @Test
+  void repairEndsWithTheRetentionOfTheLostKeys() {
+    simulation.await(
+        scenario
+            .getAdmin()
+            .alterTable(TABLE, new TableOptions(Duration.ZERO, Duration.ofMinutes(1))));
+    scenario.save(createIncrement(1));
+    loseRunBeforeIncrement(10);
+    assertRepairPending(createIncrementWithoutEventTime(TABLE, "event"));
+
+    simulation.runFor(Duration.ofSeconds(70));
+
+    assertThat(scenario.save(createIncrementWithoutEventTime(TABLE, "event")).getLong("count"))
+        .isEqualTo(12);
+    assertThat(listPendingRepairs().getTablesList()).isEmpty();
+  }
+
+  @Test
+  void lossBeforeFinalizationNeedsNoFinishedRepair() {
+    startCluster(ClusterVersion.V1);
+    scenario.save(createIncrement(1));
+    loseRunBeforeIncrement(10);
+    scenario.save(createIncrementWithoutEventTime(TABLE, "before"));
+
+    scenario.finalizeUpgrade();
+
+    assertThat(scenario.save(createIncrementWithoutEventTime(TABLE, "after")).getLong("count"))
+        .isEqualTo(13);
+  }
+
+  private PendingRepairs listPendingRepairs() {
+    return simulation.await(scenario.getAdmin().listPendingRepairs());
+  }
+
+  private void finishRepair(PendingRepairs repairs) {
+    simulation.await(scenario.getAdmin().finishRepair(repairs));
+  }
+
+  private static Increment createIncrementWithoutEventTime(String table, String key) {
+    return new Increment(table, KEY).add("count", 1).idempotencyKey(toBytes(key));
+  }
+
+  private void assertRepairPending(Increment increment) {
+    WriteException failure = scenario.awaitFailure(scenario.client.write(increment));
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.REPAIR_PENDING);
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
   }
 
   private static List<String> listFilesWithLostKey(Node server) {

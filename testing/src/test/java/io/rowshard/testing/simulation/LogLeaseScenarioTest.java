@@ -3,14 +3,18 @@ package io.rowshard.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.node.http.StatusReport;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.PendingRepairs;
 import io.rowshard.segment.peer.SegmentMethods;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -19,14 +23,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner that no coordinator reaches. Durations are virtual. */
 @ForEachSeed
 class LogLeaseScenarioTest {
+  /** Covers two scans for garbage. */
+  private static final Duration GARBAGE_WAIT = Duration.ofSeconds(15);
+
   private final Scenario scenario;
   private final Simulation simulation;
 
@@ -34,7 +42,11 @@ class LogLeaseScenarioTest {
   private final List<Node> holders;
 
   LogLeaseScenarioTest(long seed) {
-    scenario = new Scenario(seed, Collections.nCopies(6, ""));
+    scenario =
+        new Scenario(
+            seed,
+            Collections.nCopies(6, ""),
+            server -> server.garbageScanIntervalNanos(Duration.ofSeconds(5).toNanos()));
     simulation = scenario.simulation;
     scenario.save(Scenario.createPut("<marker>"));
     holders =
@@ -235,7 +247,7 @@ class LogLeaseScenarioTest {
                 ? Verdict.DISCARD_REST
                 : Verdict.DELIVER);
 
-    declareLost(holders);
+    simulation.await(createOperator().declareStoppedMachinesLost(listAddresses(holders)));
     partitionServers(holders);
 
     scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
@@ -261,34 +273,113 @@ class LogLeaseScenarioTest {
     scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
   }
 
+  /** Servers that are partitioned together cannot tell that from a coordinator outage. */
   @Test
-  @ExpectedToFail(
-      withExceptions = AssertionError.class,
-      value = "Servers that are partitioned together cannot tell that from a coordinator outage")
-  void partitionOfAllServersAcknowledgesNothingAfterTheirDeclaredLoss() {
+  void declarationOfASilentMajorityNeedsTheAssertionThatItIsStopped() {
+    String[] addresses = listAddresses(scenario.cluster.getServers());
+    AsyncAdmin admin = replaceAllServers();
+
+    assertThat(simulation.await(admin.previewReplicaLoss(addresses)).getNeedsStoppedMachines())
+        .isTrue();
+    assertThatThrownBy(() -> simulation.await(admin.declareReplicasLost(addresses)))
+        .hasMessageContaining("--machines-are-stopped");
+
+    scenario.save(Scenario.createPut("late"));
+    scenario.network.heal();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(scenario.readText("value")).isEqualTo("late");
+    assertThat(simulation.await(admin.listLosses())).isEmpty();
+  }
+
+  @Test
+  void majorityThatWasNotStoppedKeepsItsFilesAndExtendsTheReports() {
     List<Node> servers = List.copyOf(scenario.cluster.getServers());
+    AsyncAdmin admin = replaceAllServers();
+    acceptLossOf(admin, servers);
+    simulation.runFor(Duration.ofSeconds(20));
+    long writeMillis = scenario.observerProcess.getWallClockMillis();
+    scenario.save(Scenario.createPut("<late>"));
+    LongSupplier replicaCount = watchReplicas(servers, "<late>");
+
+    scenario.network.heal();
+    simulation.runFor(GARBAGE_WAIT);
+    holders.forEach(Node::kill);
+    holders.forEach(Node::start);
+    simulation.runFor(GARBAGE_WAIT);
+
+    assertThat(replicaCount.getAsLong()).isGreaterThanOrEqualTo(3);
+    PendingRepairs repairs = simulation.await(admin.listPendingRepairs());
+    assertThat(repairs.getServersList())
+        .map(PendingRepairs.Server::getAddress)
+        .containsExactlyInAnyOrder(listAddresses(servers));
+    assertThat(simulation.await(admin.listLosses()))
+        .hasSize(2)
+        .allSatisfy(
+            report -> {
+              assertThat(report.getReturnedServersList())
+                  .containsExactlyInAnyOrder(listAddresses(servers));
+              assertThat(report.getWindow().getEndMillis()).isGreaterThan(writeMillis);
+              assertThat(report.getRanges(0).getWindow().getEndMillis()).isGreaterThan(writeMillis);
+            });
+    assertThat(simulation.await(admin.listAcceptedLosses())).hasSize(1);
+    assertThat(StatusReport.create(simulation.await(admin.getClusterStatus())).problems())
+        .contains("6 servers ran after they were declared as stopped");
+
+    simulation.await(admin.finishRepair(repairs));
+
+    assertThat(simulation.await(admin.listPendingRepairs()).getServersList()).isEmpty();
+    simulation.runFor(GARBAGE_WAIT);
+    assertThat(replicaCount.getAsLong()).isZero();
+  }
+
+  @Test
+  void stoppedMajorityReturnsWithoutAnExtendedReport() {
+    List<Node> servers = List.copyOf(scenario.cluster.getServers());
+    AsyncAdmin admin = replaceAllServers();
+    servers.forEach(Node::kill);
+    LongSupplier replicaCount = watchReplicas(servers, "<marker>");
+    acceptLossOf(admin, servers);
+
+    scenario.network.heal();
+    servers.forEach(Node::start);
+    simulation.runFor(GARBAGE_WAIT);
+
+    assertThat(simulation.await(admin.listPendingRepairs()).getServersList()).isEmpty();
+    assertThat(simulation.await(admin.listLosses()))
+        .hasSize(2)
+        .allMatch(report -> report.getReturnedServersCount() == 0);
+    assertThat(replicaCount.getAsLong()).isZero();
+  }
+
+  private void acceptLossOf(AsyncAdmin admin, List<Node> servers) {
+    simulation.await(admin.declareStoppedMachinesLost(listAddresses(servers)));
+    simulation.await(admin.findDataLoss().thenCompose(admin::acceptDataLoss));
+  }
+
+  /** Cuts off all servers with the client, and returns an operator who reaches new servers. */
+  private AsyncAdmin replaceAllServers() {
+    List<Node> servers = List.copyOf(scenario.cluster.getServers());
+    simulation.runFor(Duration.ofSeconds(2)); // The committed LSN reaches metadata.
     partitionServers(servers);
     List<Node> newServers = Stream.generate(() -> scenario.cluster.addServer("")).limit(3).toList();
-    newServers.forEach(
-        added ->
-            servers.forEach(
-                server -> {
-                  scenario.network.block(added.getMachine(), server.getMachine());
-                  scenario.network.block(server.getMachine(), added.getMachine());
-                }));
-    ClientCore operator =
-        SimulatedCluster.createClient(
+    for (Node added : newServers) {
+      for (SimulatedMachine machine :
+          Stream.concat(servers.stream().map(Node::getMachine), Stream.of(scenario.clientMachine))
+              .toList()) {
+        scenario.network.block(added.getMachine(), machine);
+        scenario.network.block(machine, added.getMachine());
+      }
+    }
+    return SimulatedCluster.createClient(
             scenario.observerProcess,
             newServers,
             ClientConfig.builder().deliveryTimeout(Duration.ofMinutes(2)),
-            ClientTuning.defaults());
-    simulation.await(
-        operator
-            .getAdmin()
-            .declareReplicasLost(
-                servers.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new)));
+            ClientTuning.defaults())
+        .getAdmin();
+  }
 
-    scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
+  private static String[] listAddresses(List<Node> servers) {
+    return servers.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new);
   }
 
   private List<Node> listOtherServers() {
@@ -304,15 +395,16 @@ class LogLeaseScenarioTest {
   }
 
   private void declareLost(List<Node> servers) {
-    ClientCore operator =
-        SimulatedCluster.createClient(
+    simulation.await(createOperator().declareReplicasLost(listAddresses(servers)));
+  }
+
+  private AsyncAdmin createOperator() {
+    return SimulatedCluster.createClient(
             scenario.observerProcess,
             listOtherServers().subList(1, 3),
             ClientConfig.builder().deliveryTimeout(Duration.ofSeconds(50)),
-            ClientTuning.defaults());
-    String[] addresses =
-        servers.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new);
-    simulation.await(operator.getAdmin().declareReplicasLost(addresses));
+            ClientTuning.defaults())
+        .getAdmin();
   }
 
   private void assertDeclarationWaitsFor(Node witness) {
@@ -339,8 +431,27 @@ class LogLeaseScenarioTest {
   }
 
   private static boolean hasMarker(Node server) {
+    return !listFilesWithText(server, "<marker>").isEmpty();
+  }
+
+  private static List<String> listFilesWithText(Node server, String text) {
     return ReplicaFiles.listFileNames(server.getMachine()).stream()
-        .map(server.getMachine().getDisk()::readFile)
-        .anyMatch(content -> Bytes.indexOf(content, Scenario.toBytes("<marker>")) >= 0);
+        .filter(
+            name ->
+                Bytes.indexOf(server.getMachine().getDisk().readFile(name), Scenario.toBytes(text))
+                    >= 0)
+        .toList();
+  }
+
+  /** Returns a query for how many of the replicas that now hold {@code text} still exist. */
+  private LongSupplier watchReplicas(List<Node> servers, String text) {
+    Map<Node, List<String>> names = Maps.toMap(servers, server -> listFilesWithText(server, text));
+    return () ->
+        servers.stream()
+            .filter(
+                server ->
+                    !Collections.disjoint(
+                        names.get(server), ReplicaFiles.listFileNames(server.getMachine())))
+            .count();
   }
 }

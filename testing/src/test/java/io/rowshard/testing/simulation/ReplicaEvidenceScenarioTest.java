@@ -215,7 +215,7 @@ class ReplicaEvidenceScenarioTest {
     simulation.runFor(Duration.ofSeconds(30));
     AsyncAdmin operator = scenario.addClient("operator", Duration.ofSeconds(40)).getAdmin();
     simulation.await(
-        operator.declareReplicasLost(
+        operator.declareStoppedMachinesLost(
             servers.stream().map(ReplicaEvidenceScenarioTest::getAddress).toArray(String[]::new)));
 
     assertThatThrownBy(() -> simulation.await(operator.findDataLoss(), TIMEOUT))
@@ -256,7 +256,7 @@ class ReplicaEvidenceScenarioTest {
     simulation.runFor(Duration.ofSeconds(30));
     AsyncAdmin operator = scenario.addClient("operator", TIMEOUT).getAdmin();
     simulation.await(
-        operator.declareReplicasLost(
+        operator.declareStoppedMachinesLost(
             servers.stream().map(ReplicaEvidenceScenarioTest::getAddress).toArray(String[]::new)));
 
     LossReport report = simulation.await(operator.findDataLoss());

@@ -36,6 +36,7 @@ import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.CommandId;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.LossReport;
+import io.rowshard.protocol.proto.PendingRepairs;
 import io.rowshard.protocol.proto.PurgeStatus;
 import io.rowshard.protocol.proto.RangeStatus;
 import io.rowshard.protocol.proto.ReplicaCommand;
@@ -525,13 +526,36 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<LossReport> previewReplicaLoss(String... serverAddresses) {
-    return runDeclareLost("previewReplicaLoss", serverAddresses, /* confirmed= */ false);
+    return runDeclareLost(
+        "previewReplicaLoss", serverAddresses, ReplicaCommand.DeclareLost.newBuilder());
   }
 
   public CompletableFuture<Void> declareReplicasLost(String... serverAddresses) {
     return operations.superviseStage(
-        runDeclareLost("declareReplicasLost", serverAddresses, /* confirmed= */ true)
+        runDeclareLost(
+                "declareReplicasLost",
+                serverAddresses,
+                ReplicaCommand.DeclareLost.newBuilder().setConfirmed(true))
             .thenAccept(unused -> {}));
+  }
+
+  public CompletableFuture<Void> declareStoppedMachinesLost(String... serverAddresses) {
+    ReplicaCommand.DeclareLost.Builder declaration =
+        ReplicaCommand.DeclareLost.newBuilder().setConfirmed(true).setMachinesAreStopped(true);
+    return operations.superviseStage(
+        runDeclareLost("declareStoppedMachinesLost", serverAddresses, declaration)
+            .thenAccept(unused -> {}));
+  }
+
+  public CompletableFuture<Void> finishRepair(PendingRepairs repairs) {
+    return operations.superviseStage(
+        runReplicaCommand("finishRepair", ReplicaCommand.newBuilder().setFinishRepair(repairs))
+            .thenAccept(unused -> {}));
+  }
+
+  public CompletableFuture<PendingRepairs> listPendingRepairs() {
+    return operations.superviseStage(
+        getClusterStatus().thenApply(status -> status.getReplicas().getPendingRepairs()));
   }
 
   public CompletableFuture<LossReport> findDataLoss() {
@@ -551,10 +575,17 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<List<LossReport>> listAcceptedLosses() {
+    return listLosses("listAcceptedLosses", ReplicaCommand.newBuilder());
+  }
+
+  public CompletableFuture<List<LossReport>> listLosses() {
+    return listLosses("listLosses", ReplicaCommand.newBuilder().setIncludesDeclarations(true));
+  }
+
+  private CompletableFuture<List<LossReport>> listLosses(
+      String description, ReplicaCommand.Builder command) {
     return operations.superviseStage(
-        runReplicaCommand(
-                "listAcceptedLosses",
-                ReplicaCommand.newBuilder().setListAcceptedLosses(Empty.getDefaultInstance()))
+        runReplicaCommand(description, command.setListAcceptedLosses(Empty.getDefaultInstance()))
             .thenApply(AdminResponse::getAcceptedLossesList));
   }
 
@@ -780,12 +811,12 @@ public final class AsyncAdmin {
   }
 
   private CompletableFuture<LossReport> runDeclareLost(
-      String verb, String[] serverAddresses, boolean confirmed) {
+      String verb, String[] serverAddresses, ReplicaCommand.DeclareLost.Builder declaration) {
     checkArgument(serverAddresses.length > 0, "serverAddresses is empty");
     List<String> targets =
         Arrays.stream(serverAddresses).map(Address::parse).map(Address::toString).toList();
-    ReplicaCommand.Builder command = ReplicaCommand.newBuilder();
-    command.getDeclareLostBuilder().addAllServerAddresses(targets).setConfirmed(confirmed);
+    ReplicaCommand.Builder command =
+        ReplicaCommand.newBuilder().setDeclareLost(declaration.addAllServerAddresses(targets));
     return operations.superviseStage(
         runReplicaCommand(verb + " of servers=" + targets, command)
             .thenApply(AdminResponse::getLossReport));
