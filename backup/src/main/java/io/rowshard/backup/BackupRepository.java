@@ -3,44 +3,62 @@ package io.rowshard.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.PercentEscaper;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.proto.BackupManifest;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import java.io.IOException;
+import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The backups at one location, in the format of {@code docs/formats/backup.md}. Thread-safe; every
- * method blocks. A missing or damaged file causes an {@link RpcException} with {@link Code#CORRUPT}
- * that names it.
+ * The backups at one location, in the format of {@code docs/formats/backup.md}. Every method
+ * blocks, so {@link LocationAccess} runs them. A missing or damaged file causes an {@link
+ * RpcException} with {@link Code#CORRUPT} that names it.
  */
 public final class BackupRepository implements AutoCloseable {
   /** A format version and a checksum end each file. */
   public static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
+  static final String MANIFEST_DIRECTORY = "snapshots";
+
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_MANIFEST_BYTES = 1 << 30;
-  private static final String MANIFEST_DIRECTORY = "snapshots";
+  private static final String MANIFEST_SUFFIX = ".manifest";
   private static final PercentEscaper NAME_ESCAPER = new PercentEscaper("-_.", false);
+  private static final Pattern ESCAPED_NAME = Pattern.compile("([-\\w.]|%[0-9A-F]{2})++");
 
   private final ObjectStore store;
+  private final LocationCall call;
 
-  private BackupRepository(ObjectStore store) {
+  BackupRepository(ObjectStore store, LocationCall call) {
     this.store = store;
+    this.call = call;
   }
 
-  public static BackupRepository open(BackupLocation location) throws RpcException {
+  /** Opens a repository whose calls have no timeout. */
+  public static BackupRepository open(BackupLocation location) throws IOException {
+    return open(location, new LocationCall(() -> {}));
+  }
+
+  static BackupRepository open(BackupLocation location, LocationCall call) throws IOException {
+    call.recordProgress();
     try {
       return new BackupRepository(
           location.hasBucket()
-              ? new S3Store(location.getBucket())
-              : new DirectoryStore(Path.of(location.getDirectory())));
+              ? new S3Store(location.getBucket(), call)
+              : new DirectoryStore(Path.of(location.getDirectory()), call),
+          call);
     } catch (IllegalArgumentException e) {
       throw new RpcException(
           Code.INVALID_ARGUMENT, "invalid backup location: " + e.getMessage(), e);
@@ -55,18 +73,23 @@ public final class BackupRepository implements AutoCloseable {
 
   /** Returns false, without effect, if the name is taken. */
   boolean createManifest(String snapshotName, BackupManifest manifest) throws IOException {
-    String name = getManifestName(snapshotName);
-    return store.createObject(name, encodeManifest(name, manifest));
+    return createFile(getManifestName(snapshotName), manifest);
   }
 
   void writeManifest(String snapshotName, BackupManifest manifest) throws IOException {
     String name = getManifestName(snapshotName);
-    store.writeObject(name, encodeManifest(name, manifest));
+    call.setContent(encodeFile(name, manifest));
+    store.writeObject(name);
   }
 
-  private static byte[] encodeManifest(String name, BackupManifest manifest) {
-    byte[] file =
-        Arrays.copyOf(manifest.toByteArray(), manifest.getSerializedSize() + TRAILER_BYTES);
+  /** Returns false, without effect, if the name is taken. */
+  boolean createFile(String name, Message message) throws IOException {
+    call.setContent(encodeFile(name, message));
+    return store.createObject(name);
+  }
+
+  private static byte[] encodeFile(String name, Message message) {
+    byte[] file = Arrays.copyOf(message.toByteArray(), message.getSerializedSize() + TRAILER_BYTES);
     setTrailer(name, file);
     return file;
   }
@@ -83,14 +106,44 @@ public final class BackupRepository implements AutoCloseable {
   }
 
   @Nullable BackupManifest findManifest(String snapshotName) throws IOException {
-    String name = getManifestName(snapshotName);
-    byte[] file = store.readObject(name, MAX_MANIFEST_BYTES);
-    if (file == null) {
-      return null;
+    BackupManifest manifest = findFile(getManifestName(snapshotName), BackupManifest.parser());
+    if (manifest != null) {
+      RunParts.validateLayout(manifest.getClusterId(), manifest.getPartBytes());
     }
-    BackupManifest manifest = BackupManifest.parseFrom(verifyFile(name, file));
-    RunParts.validateLayout(manifest.getClusterId(), manifest.getPartBytes());
     return manifest;
+  }
+
+  <T extends Message> @Nullable T findFile(String name, Parser<T> parser) throws IOException {
+    byte[] file = store.readObject(name, MAX_MANIFEST_BYTES);
+    return file == null ? null : parser.parseFrom(verifyFile(name, file));
+  }
+
+  /** Returns the names of the snapshots that have a manifest. */
+  List<String> listSnapshotNames() throws IOException {
+    List<String> snapshotNames = new ArrayList<>();
+    for (String name : listManifestDirectory(MANIFEST_SUFFIX)) {
+      String escapedName =
+          name.substring(MANIFEST_DIRECTORY.length() + 1, name.length() - MANIFEST_SUFFIX.length());
+      if (ESCAPED_NAME.matcher(escapedName).matches()) {
+        snapshotNames.add(URLDecoder.decode(escapedName, UTF_8));
+      }
+    }
+    return snapshotNames;
+  }
+
+  /** Returns the names of the files beside the manifests that end with {@code suffix}. */
+  List<String> listManifestDirectory(String suffix) throws IOException {
+    List<String> names = new ArrayList<>();
+    store.listObjects(MANIFEST_DIRECTORY, (name, length) -> names.add(name));
+    return names.stream().filter(name -> name.endsWith(suffix)).sorted().toList();
+  }
+
+  void deleteManifest(String snapshotName) throws IOException {
+    deleteFiles(List.of(getManifestName(snapshotName)));
+  }
+
+  void deleteFiles(List<String> names) throws IOException {
+    store.deleteObjects(names);
   }
 
   String describeManifest(String snapshotName) {
@@ -98,17 +151,17 @@ public final class BackupRepository implements AutoCloseable {
   }
 
   private static String getManifestName(String snapshotName) {
-    return MANIFEST_DIRECTORY + "/" + NAME_ESCAPER.escape(snapshotName) + ".manifest";
+    return MANIFEST_DIRECTORY + "/" + NAME_ESCAPER.escape(snapshotName) + MANIFEST_SUFFIX;
   }
 
-  /** {@code file} holds the part's content, followed by {@link #TRAILER_BYTES} of space. */
-  public void writePart(RunParts run, int partIndex, byte[] file) throws IOException {
-    setTrailer(run.getName(partIndex), file);
-    store.writeObject(run.getName(partIndex), file);
+  /** Writes the call's content, which ends with {@link #TRAILER_BYTES} of space. */
+  void writePart(RunParts run, int partIndex) throws IOException {
+    setTrailer(run.getName(partIndex), call.getContent());
+    store.writeObject(run.getName(partIndex));
   }
 
   /** Returns the verified content of a part. */
-  public ByteBuffer readPart(RunParts run, int partIndex) throws IOException {
+  ByteBuffer readPart(RunParts run, int partIndex) throws IOException {
     String name = run.getName(partIndex);
     int expectedBytes = run.getLength(partIndex) + TRAILER_BYTES;
     byte[] file = store.readObject(name, expectedBytes + 1);
@@ -125,6 +178,17 @@ public final class BackupRepository implements AutoCloseable {
     store.listObjects(
         RunParts.getDirectory(clusterId),
         (name, length) -> visitor.accept(name, length - TRAILER_BYTES));
+  }
+
+  /** As {@link #listParts}, for all clusters. Files that others have put there are omitted. */
+  void listAllParts(ObjLongConsumer<String> visitor) throws IOException {
+    store.listObjects(
+        RunParts.ROOT_DIRECTORY,
+        (name, length) -> {
+          if (RunParts.isPartName(name)) {
+            visitor.accept(name, length - TRAILER_BYTES);
+          }
+        });
   }
 
   private static void setTrailer(String name, byte[] file) {

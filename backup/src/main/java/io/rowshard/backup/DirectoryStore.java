@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNull;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.DurableFiles;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
@@ -19,7 +21,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +42,13 @@ final class DirectoryStore implements ObjectStore {
   private static final int READ_WRITE = 0b110;
   private static final int READ_WRITE_EXECUTE = 0b111;
 
-  /** For each thread, the JDK retains a direct buffer as large as its largest transfer. */
-  private static final int MAX_TRANSFER_BYTES = 512 << 10;
-
   private final Path root;
+  private final LocationCall call;
 
-  DirectoryStore(Path root) {
+  DirectoryStore(Path root, LocationCall call) {
     checkArgument(root.isAbsolute(), "directory '%s' is not an absolute path", root);
     this.root = root;
+    this.call = call;
   }
 
   @Override
@@ -89,29 +93,31 @@ final class DirectoryStore implements ObjectStore {
   }
 
   @Override
-  public void writeObject(String name, byte[] content) throws IOException {
-    publishFile(name, content, /* replaces= */ true);
+  public void writeObject(String name) throws IOException {
+    publishFile(name, /* replaces= */ true);
   }
 
   @Override
-  public boolean createObject(String name, byte[] content) throws IOException {
+  public boolean createObject(String name) throws IOException {
     try {
-      publishFile(name, content, /* replaces= */ false);
+      publishFile(name, /* replaces= */ false);
       return true;
     } catch (FileAlreadyExistsException e) {
       return false;
     }
   }
 
-  private void publishFile(String name, byte[] content, boolean replaces) throws IOException {
+  private void publishFile(String name, boolean replaces) throws IOException {
     Path target = root.resolve(name);
     Path temporary = target.resolveSibling(UUID.randomUUID() + TEMPORARY_SUFFIX);
     try (FileChannel channel = createFile(temporary)) {
       shareWithWriters(temporary, READ_WRITE);
-      for (int offset = 0; offset < content.length; ) {
-        offset += channel.write(wrapTransfer(content, offset));
-      }
+      OutputStream output =
+          new BufferedOutputStream(Channels.newOutputStream(channel), LocationCall.CHUNK_BYTES);
+      call.openContent().transferTo(output);
+      output.flush();
       channel.force(true);
+      call.recordProgress();
       if (replaces) {
         Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
       } else {
@@ -138,15 +144,8 @@ final class DirectoryStore implements ObjectStore {
   @Override
   public byte @Nullable [] readObject(String name, int maxBytes) throws IOException {
     try (FileChannel channel = FileChannel.open(root.resolve(name))) {
-      byte[] content = new byte[(int) Math.min(channel.size(), maxBytes)];
-      for (int offset = 0; offset < content.length; ) {
-        int readBytes = channel.read(wrapTransfer(content, offset));
-        if (readBytes < 0) {
-          return Arrays.copyOf(content, offset);
-        }
-        offset += readBytes;
-      }
-      return content;
+      return call.readContent(
+          Channels.newInputStream(channel), (int) Math.min(channel.size(), maxBytes));
     } catch (NoSuchFileException e) {
       return null;
     } catch (AccessDeniedException e) {
@@ -155,23 +154,54 @@ final class DirectoryStore implements ObjectStore {
     }
   }
 
-  private static ByteBuffer wrapTransfer(byte[] content, int offset) {
-    return ByteBuffer.wrap(content, offset, Math.min(MAX_TRANSFER_BYTES, content.length - offset));
-  }
-
   @Override
   public void listObjects(String directory, ObjLongConsumer<String> visitor) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(root.resolve(directory))) {
       for (Path file : files) {
-        if (!file.toString().endsWith(TEMPORARY_SUFFIX)) {
-          visitor.accept(directory + "/" + file.getFileName(), Files.size(file));
-        }
+        call.recordProgress();
+        visitFile(directory + "/" + file.getFileName(), visitor);
       }
     } catch (DirectoryIteratorException e) {
       throw requireNonNull(e.getCause());
+    } catch (NoSuchFileException e) {
+      if (Files.isDirectory(root)) {
+        return;
+      }
+      throw new RpcException(Code.NOT_FOUND, "directory " + root + " does not exist", e);
     }
     // A writer may have been killed between its rename and its sync.
     DurableFiles.syncPath(root.resolve(directory));
+  }
+
+  private void visitFile(String name, ObjLongConsumer<String> visitor) throws IOException {
+    if (name.endsWith(TEMPORARY_SUFFIX)) {
+      return;
+    }
+    BasicFileAttributes attributes;
+    try {
+      attributes = Files.readAttributes(root.resolve(name), BasicFileAttributes.class);
+    } catch (NoSuchFileException e) {
+      return; // Another command has just deleted it.
+    }
+    if (attributes.isDirectory()) {
+      listObjects(name, visitor);
+    } else {
+      visitor.accept(name, attributes.size());
+    }
+  }
+
+  @Override
+  public void deleteObjects(List<String> names) throws IOException {
+    Set<Path> directories = new LinkedHashSet<>();
+    for (String name : names) {
+      call.recordProgress();
+      Path path = root.resolve(name);
+      Files.deleteIfExists(path);
+      directories.add(requireNonNull(path.getParent()));
+    }
+    for (Path directory : directories) {
+      DurableFiles.syncPath(directory);
+    }
   }
 
   @Override

@@ -185,6 +185,7 @@ public final class RestoreJob extends TransferJob {
             .setClusterId(manifest.getClusterId())
             .setPartBytes(manifest.getPartBytes())
             .addAllFiles(group.runs.stream().map(RunParts::file).toList())
+            .setTimeoutMillis(getTimeoutMillis())
             .setToken(loop.getRandom().nextLong())
             .build();
     CompletableFuture<List<FileInfo>> download = new CompletableFuture<>();

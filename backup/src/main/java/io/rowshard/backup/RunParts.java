@@ -14,7 +14,10 @@ import java.util.regex.Pattern;
 /** The division of a run into the files of a backup. {@code file} is as its cluster stored it. */
 public record RunParts(String clusterId, int partBytes, FileInfo file) {
   public static final int MAX_PART_BYTES = 4 << 20;
+  static final String ROOT_DIRECTORY = "runs";
   private static final Pattern CLUSTER_ID = Pattern.compile("[\\w-]+");
+  private static final Pattern PART_NAME =
+      Pattern.compile(ROOT_DIRECTORY + "/" + CLUSTER_ID + "/[0-9a-f]{16}-[0-9a-f]{8}\\.\\d+");
 
   /** Returns the runs of {@code ranges}. One that several of them share appears once. */
   static List<RunParts> listRuns(BackupManifest manifest, List<RangeRecord> ranges) {
@@ -39,7 +42,7 @@ public record RunParts(String clusterId, int partBytes, FileInfo file) {
   }
 
   static String getDirectory(String clusterId) {
-    return "runs/" + clusterId;
+    return ROOT_DIRECTORY + "/" + clusterId;
   }
 
   public int getPartCount() {
@@ -55,14 +58,24 @@ public record RunParts(String clusterId, int partBytes, FileInfo file) {
   }
 
   /** Clusters that were cloned from the same disks repeat file IDs, but not incarnations. */
-  String getName(int partIndex) {
+  String getRunName() {
     HexFormat hex = HexFormat.of();
     return getDirectory(clusterId)
         + "/"
         + hex.toHexDigits(file.getFileId())
         + "-"
-        + hex.toHexDigits(file.getIncarnationHash())
-        + "."
-        + partIndex;
+        + hex.toHexDigits(file.getIncarnationHash());
+  }
+
+  String getName(int partIndex) {
+    return getRunName() + "." + partIndex;
+  }
+
+  static boolean isPartName(String name) {
+    return PART_NAME.matcher(name).matches();
+  }
+
+  static String parseRunName(String partName) {
+    return partName.substring(0, partName.lastIndexOf('.'));
   }
 }

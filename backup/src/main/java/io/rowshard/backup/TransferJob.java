@@ -8,7 +8,6 @@ import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.proto.BackupManifest;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.RpcException;
-import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -49,17 +47,10 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
 
   /** The audit log shows {@code description}, followed by the location. */
   TransferJob(ClusterCalls cluster, BackupLocation location, String description) {
-    cluster.setJobDescription(description + " " + describeLocation(location));
+    cluster.setJobDescription(description + " " + LocationAccess.describeLocation(location));
     this.cluster = cluster;
     this.location = location;
     loop = cluster.getLoop();
-  }
-
-  private static String describeLocation(BackupLocation location) {
-    BackupLocation.Bucket bucket = location.getBucket();
-    return location.hasBucket()
-        ? "s3://%s/%s at %s".formatted(bucket.getName(), bucket.getPrefix(), bucket.getEndpoint())
-        : location.getDirectory();
   }
 
   /** Starts the job. It fails once its retries have made no progress for {@code timeout}. */
@@ -97,25 +88,12 @@ public abstract sealed class TransferJob permits BackupJob, RestoreJob {
         });
   }
 
-  /** Runs {@code task} on a background thread, which a hung location may block forever. */
-  final <T> CompletableFuture<T> accessLocation(Callable<T> task) {
-    CompletableFuture<T> outcome = new CompletableFuture<>();
-    EventLoop.Timer timer =
-        loop.schedule(
-            timeoutNanos,
-            () ->
-                outcome.completeExceptionally(
-                    createLocationTimeout(Duration.ofNanos(timeoutNanos))));
-    loop.observe(
-        loop.submit(EventLoop.Pool.BACKUP, task).whenComplete((value, failure) -> timer.cancel()),
-        outcome::complete,
-        outcome::completeExceptionally);
-    return outcome;
+  final <T> CompletableFuture<T> accessLocation(LocationAccess.Task<T> task) {
+    return new LocationAccess(loop, location, timeoutNanos).runTask(task);
   }
 
-  public static RpcException createLocationTimeout(Duration timeout) {
-    return new RpcException(
-        Code.TIMEOUT, "the backup location has not answered for " + timeout.toMillis() + " ms");
+  final long getTimeoutMillis() {
+    return NANOSECONDS.toMillis(timeoutNanos);
   }
 
   final boolean hasTimedOut(long progressNanos) {

@@ -1,13 +1,9 @@
 package io.rowshard.backup;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.rowshard.protocol.proto.BackupManifest;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.runtime.EventLoop.Pool;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -18,33 +14,26 @@ public final class VerifyJob {
   private static final int READER_COUNT = 8;
 
   private final EventLoop loop;
-  private final BackupRepository repository;
+  private final LocationAccess access;
   private final BackupManifest manifest;
-  private final Duration timeout;
   private final ProgressListener listener;
   private final Consumer<String> damageListener;
   private final Queue<RunParts> unreadRuns;
   private final long totalBytes;
   private final CompletableFuture<BackupSummary> result = new CompletableFuture<>();
   private long completedBytes;
-  private long lastProgressNanos;
   private int damagedFileCount;
 
-  /**
-   * {@code damageListener} receives a message for each missing or damaged file. The job fails once
-   * no read has ended for {@code timeout}.
-   */
+  /** {@code damageListener} receives a message for each missing or damaged file. */
   public VerifyJob(
       EventLoop loop,
-      BackupRepository repository,
+      LocationAccess access,
       BackupManifest manifest,
-      Duration timeout,
       ProgressListener listener,
       Consumer<String> damageListener) {
     this.loop = loop;
-    this.repository = repository;
+    this.access = access;
     this.manifest = manifest;
-    this.timeout = timeout;
     this.listener = listener;
     this.damageListener = damageListener;
     unreadRuns = new ArrayDeque<>(RunParts.listRuns(manifest, manifest.getRangesList()));
@@ -53,23 +42,10 @@ public final class VerifyJob {
 
   /** Starts the job, which fails at its end if any file is missing or damaged. */
   public CompletableFuture<BackupSummary> start() {
-    lastProgressNanos = loop.getMonotonicNanos();
-    checkTimeout();
     for (int index = 0; index < READER_COUNT; index++) {
       verifyNextRun();
     }
     return result;
-  }
-
-  /** A hung location blocks the readers' threads forever. */
-  private void checkTimeout() {
-    long remainingNanos =
-        NANOSECONDS.convert(timeout) - (loop.getMonotonicNanos() - lastProgressNanos);
-    if (remainingNanos <= 0) {
-      result.completeExceptionally(TransferJob.createLocationTimeout(timeout));
-    } else if (!result.isDone()) {
-      loop.schedule(remainingNanos, this::checkTimeout);
-    }
   }
 
   private void verifyNextRun() {
@@ -92,12 +68,11 @@ public final class VerifyJob {
     Runnable onRead =
         () -> {
           completedBytes += run.getLength(partIndex);
-          lastProgressNanos = loop.getMonotonicNanos();
           listener.onProgress(completedBytes, totalBytes);
           verifyParts(run, partIndex + 1);
         };
     loop.observe(
-        loop.submit(Pool.BACKUP, () -> repository.readPart(run, partIndex)),
+        access.readPart(run, partIndex),
         content -> onRead.run(),
         failure -> {
           if (RpcException.getCode(failure) == Code.CORRUPT) {

@@ -98,7 +98,12 @@ final class BackupCommandTest {
   void damagedFileIsNamedAndNoTableIsCreated() throws IOException {
     List<Path> files;
     try (Stream<Path> paths = Files.walk(backup)) {
-      files = paths.filter(Files::isRegularFile).sorted().toList();
+      files =
+          paths
+              .filter(Files::isRegularFile)
+              .filter(path -> !path.toString().endsWith(".claim"))
+              .sorted()
+              .toList();
     }
     Path manifest = files.get(files.size() - 1);
     assertThat(manifest).hasParent(backup.resolve("snapshots"));
@@ -145,7 +150,7 @@ final class BackupCommandTest {
                         "--bootstrap-servers=" + cluster.getBootstrapServers()))
             .get(100, TimeUnit.SECONDS);
 
-    assertFailure(result, "has copied nothing");
+    assertFailure(result, "the backup location has not answered");
     runSuccessfully("backup", "restore", SNAPSHOT, backup, "--suffix=-stuck");
   }
 
@@ -232,6 +237,13 @@ final class BackupCommandTest {
         .contains("\"copied_bytes\":" + (part.size() - BackupRepository.TRAILER_BYTES) + "}");
     runSuccessfully("backup", "restore", "night 2", location, endpoint, "--suffix=-b");
     verifyReplay("-a-b");
+    verifyPruning("night 2", "usage-a", location, endpoint);
+    assertThat(
+            server
+                .client
+                .listObjectsV2(request -> request.bucket(SeaweedServer.BUCKET).prefix("fleet/"))
+                .contents())
+        .isEmpty();
 
     BackupLocation.Bucket.Builder bucket =
         BackupLocation.Bucket.newBuilder()
@@ -246,6 +258,45 @@ final class BackupCommandTest {
           .hasMessageContaining("HTTP status 403")
           .hasMessageNotContaining("wrong-");
     }
+  }
+
+  @Test
+  void deleteKeepsTheFilesOfOtherBackups(@TempDir Path location) throws IOException {
+    runSuccessfully("backup", "restore", SNAPSHOT, backup, "--suffix=-d");
+    runSuccessfully("snapshot", "create", "night/3", "billing-d", "usage-d");
+    runSuccessfully("backup", "create", "night/3", location);
+    Path foreignFile = Files.writeString(location.resolve("runs/notes.txt"), "kept");
+
+    verifyPruning("night/3", "usage-d", location.toString(), "--s3-region=unused");
+
+    try (Stream<Path> paths = Files.walk(location)) {
+      assertThat(paths.filter(Files::isRegularFile)).containsExactly(foreignFile);
+    }
+    assertFailure(
+        CommandResult.runCommand("backup", "list", location.resolve("absent")), "does not exist");
+  }
+
+  /** Adds a backup that shares {@code table} with {@code first}, and deletes both in turn. */
+  private static void verifyPruning(String first, String table, String location, String option) {
+    String second = "only-" + table;
+    runSuccessfully("snapshot", "create", second, table);
+    runSuccessfully("backup", "create", second, location, option);
+    assertThat(CommandResult.runCommand("backup", "list", location, option).output().lines())
+        .satisfiesExactly(
+            header -> assertThat(header).startsWith("SNAPSHOT"),
+            line -> assertThat(line).startsWith(first).contains("complete", "billing-"),
+            line -> assertThat(line).startsWith(second).endsWith(" " + table));
+
+    assertThat(CommandResult.runCommand("backup", "delete", first, location, option).output())
+        .containsPattern("freed [1-9]");
+    assertFailure(
+        CommandResult.runCommand("backup", "delete", first, location, option), "has no backup");
+    runSuccessfully("backup", "restore", second, location, option, "--suffix=-kept");
+
+    assertThat(CommandResult.runCommand("backup", "delete", second, location, option).exitCode())
+        .isZero();
+    assertThat(CommandResult.runCommand("backup", "list", location, option, "--json").output())
+        .isEqualToIgnoringNewLines("[]");
   }
 
   @Test

@@ -64,7 +64,7 @@ final class NettyEventLoop implements EventLoop {
       case DISK_READ, READ -> 16;
       case REPLICA -> 48; // Blocked on the device; each flush and merge writes three replicas.
       case DELETE -> 4;
-      case BACKUP -> 8;
+      case BACKUP -> 256; // A hung location keeps up to eight threads, and must not stop others.
       // More threads than cores would only take the CPU from the event loop.
       case FLUSH -> Math.min(8, Runtime.getRuntime().availableProcessors());
       case COMPACTION -> Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));

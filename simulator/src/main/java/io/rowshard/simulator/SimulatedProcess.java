@@ -6,6 +6,8 @@ import io.rowshard.runtime.Disk;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +40,9 @@ public final class SimulatedProcess implements EventLoop {
   private boolean isPaused;
   private boolean isInBackgroundTask;
   private @Nullable Pool hungPool;
-  private int hungTaskCount;
+
+  /** Keeps what a blocked thread would reference. */
+  private final List<Object> hungTasks = new ArrayList<>();
 
   SimulatedProcess(SimulatedMachine machine, SplittableRandom random) {
     Simulation simulation = machine.simulation;
@@ -113,7 +117,7 @@ public final class SimulatedProcess implements EventLoop {
   }
 
   public int getHungTaskCount() {
-    return hungTaskCount;
+    return hungTasks.size();
   }
 
   @Override
@@ -155,7 +159,7 @@ public final class SimulatedProcess implements EventLoop {
     checkOnLoop();
     CompletableFuture<T> future = new CompletableFuture<>();
     if (pool == hungPool) {
-      hungTaskCount++;
+      hungTasks.add(List.of(task, future));
       return future;
     }
     long delayNanos = drawQueueDelayNanos(pool) + machine.getDisk().drawStallNanos();

@@ -1,15 +1,16 @@
 package io.rowshard.cli.admin;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.common.util.concurrent.Uninterruptibles;
+import io.rowshard.backup.BackupDeletion;
 import io.rowshard.backup.BackupJob;
-import io.rowshard.backup.BackupRepository;
+import io.rowshard.backup.BackupListing;
 import io.rowshard.backup.BackupSummary;
 import io.rowshard.backup.ClusterCalls;
+import io.rowshard.backup.LocationAccess;
 import io.rowshard.backup.ProgressListener;
 import io.rowshard.backup.RestoreJob;
 import io.rowshard.backup.RunParts;
@@ -26,18 +27,19 @@ import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code rowshard backup}. */
 @Command(
@@ -66,17 +68,14 @@ public final class BackupCommand {
       @Mixin Output output)
       throws IOException {
     BackupLocation location = backup.parseLocation();
-    try (BackupRepository repository = BackupRepository.open(location)) {
-      BackupSummary summary =
-          runTransfer(
-              transferCount,
-              options,
-              output,
-              cluster ->
-                  new BackupJob(
-                      cluster, location, repository, backup.snapshot, RunParts.MAX_PART_BYTES));
-      printTransfer(output, "backed up", summary);
-    }
+    printTransfer(
+        output,
+        "backed up",
+        runTransfer(
+            transferCount,
+            options,
+            output,
+            cluster -> new BackupJob(cluster, location, backup.snapshot, RunParts.MAX_PART_BYTES)));
   }
 
   @Command(
@@ -106,21 +105,19 @@ public final class BackupCommand {
       @Mixin Output output)
       throws IOException {
     BackupLocation location = backup.parseLocation();
-    try (BackupRepository repository = BackupRepository.open(location)) {
-      BackupManifest manifest =
-          RestoreJob.selectTables(
-              readManifest(repository, backup.snapshot, options.getTimeout(DEFAULT_TIMEOUT)),
-              tables == null ? List.of() : tables,
-              suffix);
-      printTransfer(
-          output,
-          "restored",
-          runTransfer(
-              transferCount,
-              options,
-              output,
-              cluster -> new RestoreJob(cluster, location, manifest)));
-    }
+    BackupManifest manifest =
+        RestoreJob.selectTables(
+            readManifest(backup, options.getTimeout(DEFAULT_TIMEOUT)),
+            tables == null ? List.of() : tables,
+            suffix);
+    printTransfer(
+        output,
+        "restored",
+        runTransfer(
+            transferCount,
+            options,
+            output,
+            cluster -> new RestoreJob(cluster, location, manifest)));
   }
 
   @Command(
@@ -130,51 +127,131 @@ public final class BackupCommand {
       @Mixin BackupArguments backup, @Mixin TimeoutOption timeoutOption, @Mixin Output output)
       throws IOException {
     Duration timeout = timeoutOption.getTimeout(DEFAULT_TIMEOUT);
-    try (BackupRepository repository = BackupRepository.open(backup.parseLocation())) {
-      BackupManifest manifest = readManifest(repository, backup.snapshot, timeout);
-      PrintWriter errors = output.getErrorWriter();
-      BackupSummary summary =
-          runJob(
-              runtime ->
-                  new VerifyJob(
-                          runtime.getEventLoop(),
-                          repository,
-                          manifest,
-                          timeout,
-                          new ProgressPrinter(errors),
-                          errors::println)
-                      .start());
-      output.printResult(
-          String.format(
-              Locale.ROOT,
-              "verified %s: %,d bytes, as of %s",
-              String.join(", ", summary.tables()),
-              summary.totalBytes(),
-              summary.snapshotTime()),
-          Output.createObject(
-              "tables",
-              summary.tables(),
-              "time",
-              summary.snapshotTime().toString(),
-              "total_bytes",
-              summary.totalBytes()));
+    BackupLocation location = backup.parseLocation();
+    BackupManifest manifest = readManifest(backup, timeout);
+    PrintWriter errors = output.getErrorWriter();
+    BackupSummary summary =
+        runJob(
+            runtime ->
+                new VerifyJob(
+                        runtime.getEventLoop(),
+                        createAccess(runtime, location, timeout),
+                        manifest,
+                        new ProgressPrinter(errors),
+                        errors::println)
+                    .start());
+    output.printResult(
+        String.format(
+            Locale.ROOT,
+            "verified %s: %,d bytes, as of %s",
+            String.join(", ", summary.tables()),
+            summary.totalBytes(),
+            summary.snapshotTime()),
+        describeSummary(summary));
+  }
+
+  @Command(name = "list", description = "Lists the backups at LOCATION. Needs no cluster.")
+  void listBackups(
+      @Parameters(paramLabel = "LOCATION", description = LocationOptions.LOCATION_DESCRIPTION)
+          String location,
+      @Mixin LocationOptions locationOptions,
+      @Mixin TimeoutOption timeoutOption,
+      @Mixin Output output)
+      throws IOException {
+    List<List<Object>> rows = new ArrayList<>();
+    List<Object> json = new ArrayList<>();
+    for (BackupListing backup :
+        runTask(
+            locationOptions.parseLocation(location),
+            timeoutOption.getTimeout(DEFAULT_TIMEOUT),
+            BackupListing::listBackups)) {
+      String state = backup.state().name().toLowerCase(Locale.ROOT);
+      Map<String, @Nullable Object> object =
+          Output.createObject("name", backup.snapshotName(), "state", state);
+      BackupSummary summary = backup.summary();
+      if (summary == null) {
+        rows.add(List.of(backup.snapshotName(), "-", state, "-", "-"));
+      } else {
+        object.putAll(describeSummary(summary));
+        rows.add(
+            List.of(
+                backup.snapshotName(),
+                summary.snapshotTime().truncatedTo(ChronoUnit.SECONDS),
+                state,
+                Output.formatBytes(summary.totalBytes()),
+                String.join(" ", summary.tables())));
+      }
+      json.add(object);
+    }
+    output.printTable(List.of("SNAPSHOT", "TIME", "STATE", "SIZE", "TABLES"), rows, json);
+  }
+
+  @Command(
+      name = "delete",
+      description =
+          "Deletes a backup, and the files that no other backup needs. Needs no cluster. Run it again to resume.")
+  void deleteBackup(
+      @Mixin BackupArguments backup,
+      @Option(
+              names = "--other-deletes-are-stopped",
+              description =
+                  "Confirms that no other `backup delete` is running at LOCATION, and releases the files that interrupted ones have claimed.")
+          boolean areOtherDeletionsStopped,
+      @Mixin TimeoutOption timeoutOption,
+      @Mixin Output output)
+      throws IOException {
+    BackupDeletion.Summary summary =
+        runTask(
+            backup.parseLocation(),
+            timeoutOption.getTimeout(DEFAULT_TIMEOUT),
+            repository ->
+                BackupDeletion.deleteBackup(repository, backup.snapshot, areOtherDeletionsStopped));
+    output.printResult(
+        String.format(
+            Locale.ROOT,
+            "deleted backup %s: freed %,d bytes in %,d files",
+            backup.snapshot,
+            summary.byteCount(),
+            summary.fileCount()),
+        Output.createObject(
+            "deleted_bytes",
+            summary.byteCount(),
+            "deleted_file_count",
+            summary.fileCount(),
+            "other_delete_count",
+            summary.otherDeletionCount()));
+    if (summary.otherDeletionCount() > 0) {
+      output
+          .getErrorWriter()
+          .println(
+              "warning: another `backup delete` is running or was interrupted; once none runs, repeat the interrupted one with --other-deletes-are-stopped");
     }
   }
 
-  private static BackupManifest readManifest(
-      BackupRepository repository, String snapshot, Duration timeout) throws IOException {
-    FutureTask<BackupManifest> task = new FutureTask<>(() -> repository.readManifest(snapshot));
-    new ThreadFactoryBuilder().setDaemon(true).build().newThread(task).start();
-    try {
-      return requireNonNull(Uninterruptibles.getUninterruptibly(task, timeout));
-    } catch (TimeoutException e) {
-      throw TransferJob.createLocationTimeout(timeout);
-    } catch (ExecutionException e) {
-      Throwable cause = requireNonNull(e.getCause());
-      Throwables.throwIfInstanceOf(cause, IOException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IOException(cause);
-    }
+  private static BackupManifest readManifest(BackupArguments backup, Duration timeout)
+      throws IOException {
+    return runTask(
+        backup.parseLocation(), timeout, repository -> repository.readManifest(backup.snapshot));
+  }
+
+  private static <T> T runTask(
+      BackupLocation location, Duration timeout, LocationAccess.Task<T> task) throws IOException {
+    return runJob(runtime -> createAccess(runtime, location, timeout).runTask(task));
+  }
+
+  private static LocationAccess createAccess(
+      NettyRuntime runtime, BackupLocation location, Duration timeout) {
+    return new LocationAccess(runtime.getEventLoop(), location, NANOSECONDS.convert(timeout));
+  }
+
+  private static Map<String, @Nullable Object> describeSummary(BackupSummary summary) {
+    return Output.createObject(
+        "tables",
+        summary.tables(),
+        "time",
+        summary.snapshotTime().toString(),
+        "total_bytes",
+        summary.totalBytes());
   }
 
   private static BackupSummary runTransfer(
@@ -201,8 +278,8 @@ public final class BackupCommand {
                     new ProgressPrinter(output.getErrorWriter())));
   }
 
-  private static BackupSummary runJob(
-      Function<NettyRuntime, CompletableFuture<BackupSummary>> starter) throws IOException {
+  private static <T> T runJob(Function<NettyRuntime, CompletableFuture<T>> starter)
+      throws IOException {
     try (NettyRuntime runtime = NettyRuntime.create("backup", NettyRuntime::halt)) {
       return runtime.call(() -> starter.apply(runtime)).join();
     } catch (CompletionException e) {
@@ -225,17 +302,9 @@ public final class BackupCommand {
   }
 
   private static void printTransfer(Output output, String verb, BackupSummary summary) {
-    output.printResult(
-        formatTransfer(verb, summary),
-        Output.createObject(
-            "tables",
-            summary.tables(),
-            "time",
-            summary.snapshotTime().toString(),
-            "total_bytes",
-            summary.totalBytes(),
-            "copied_bytes",
-            summary.copiedBytes()));
+    Map<String, @Nullable Object> json = describeSummary(summary);
+    json.put("copied_bytes", summary.copiedBytes());
+    output.printResult(formatTransfer(verb, summary), json);
   }
 
   /** Prints the progress and the current rate every few seconds. */

@@ -17,7 +17,6 @@ import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.HeldRequest;
@@ -56,9 +55,12 @@ public final class BackupService {
     if (partIndex == 0) {
       AuditLog.recordCall(Methods.UPLOAD_PART, request, responder.getCaller());
     }
+    TransferLimiter.Transfer transfer;
     try {
       validatePart(run, partIndex);
-      limiter.beginTransfer(run.partBytes());
+      transfer =
+          limiter.beginTransfer(
+              loop, request.getLocation(), request.getTimeoutMillis(), run.partBytes());
     } catch (RpcException e) {
       responder.fail(e);
       return;
@@ -66,18 +68,9 @@ public final class BackupService {
     byte[] part = new byte[run.getLength(partIndex) + BackupRepository.TRAILER_BYTES];
     CompletableFuture<Empty> upload =
         readContent(run, partIndex, part)
-            .thenCompose(
-                unused ->
-                    loop.submit(
-                        Pool.BACKUP,
-                        () -> {
-                          try (BackupRepository repository =
-                              BackupRepository.open(request.getLocation())) {
-                            repository.writePart(run, partIndex, part);
-                            return Empty.getDefaultInstance();
-                          }
-                        }));
-    endTransferAfter(upload, run.partBytes());
+            .thenCompose(unused -> transfer.access.writePart(run, partIndex, part))
+            .thenApply(unused -> Empty.getDefaultInstance());
+    endTransferAfter(upload, transfer);
     loop.observe(upload, responder::respond, responder::fail);
   }
 
@@ -157,20 +150,18 @@ public final class BackupService {
         throw new RpcException(Code.INVALID_ARGUMENT, "a run must have a positive length");
       }
       long heapBytes = RunDownload.computeHeapBytes(request.getPartBytes());
-      limiter.beginTransfer(heapBytes);
-      download = new RunDownload(loop, files, request);
+      TransferLimiter.Transfer transfer =
+          limiter.beginTransfer(loop, request.getLocation(), request.getTimeoutMillis(), heapBytes);
+      download = new RunDownload(loop, files, transfer.access, request);
       downloadsByToken.put(request.getToken(), download);
-      endTransferAfter(download.getResult(), heapBytes);
+      endTransferAfter(download.getResult(), transfer);
       download.start();
     }
     return download;
   }
 
-  private void endTransferAfter(CompletableFuture<?> transfer, long heapBytes) {
-    loop.observe(
-        transfer,
-        unused -> limiter.endTransfer(heapBytes),
-        failure -> limiter.endTransfer(heapBytes));
+  private void endTransferAfter(CompletableFuture<?> result, TransferLimiter.Transfer transfer) {
+    loop.observe(result, unused -> transfer.end(), failure -> transfer.end());
   }
 
   public void close() {

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import io.netty.buffer.Unpooled;
-import io.rowshard.backup.BackupRepository;
+import io.rowshard.backup.LocationAccess;
 import io.rowshard.backup.RunParts;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.DownloadRunsRequest;
@@ -13,7 +13,6 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.segment.RunFiles.WriteClass;
 import java.io.IOException;
@@ -33,6 +32,7 @@ final class RunDownload {
 
   private final EventLoop loop;
   private final RunFiles files;
+  private final LocationAccess access;
   private final DownloadRunsRequest request;
   private final List<RunFiles.Writer> writers = new ArrayList<>();
   private final List<FileInfo> newFiles = new ArrayList<>();
@@ -40,9 +40,10 @@ final class RunDownload {
   private EventLoop.Timer leaseTimer = () -> {};
   private long copiedBytes;
 
-  RunDownload(EventLoop loop, RunFiles files, DownloadRunsRequest request) {
+  RunDownload(EventLoop loop, RunFiles files, LocationAccess access, DownloadRunsRequest request) {
     this.loop = loop;
     this.files = files;
+    this.access = access;
     this.request = request;
   }
 
@@ -85,7 +86,7 @@ final class RunDownload {
     RunFiles.Writer writer =
         files.createWriter(Replicas.isCoded(run.file()) ? WriteClass.CODED : WriteClass.MERGE);
     writers.add(writer);
-    observeStep(readPart(run, 0), content -> writePart(run, writer, 0, content));
+    observeStep(access.readPart(run, 0), content -> writePart(run, writer, 0, content));
   }
 
   private void writePart(RunParts run, RunFiles.Writer writer, int partIndex, ByteBuffer content) {
@@ -98,21 +99,11 @@ final class RunDownload {
             copyNextRun();
           });
     } else {
-      CompletableFuture<ByteBuffer> nextPart = readPart(run, partIndex + 1);
+      CompletableFuture<ByteBuffer> nextPart = access.readPart(run, partIndex + 1);
       observeWrite(
           writer.append(Unpooled.wrappedBuffer(content)),
           unused -> observeStep(nextPart, next -> writePart(run, writer, partIndex + 1, next)));
     }
-  }
-
-  private CompletableFuture<ByteBuffer> readPart(RunParts run, int partIndex) {
-    return loop.submit(
-        Pool.BACKUP,
-        () -> {
-          try (BackupRepository repository = BackupRepository.open(request.getLocation())) {
-            return repository.readPart(run, partIndex);
-          }
-        });
   }
 
   /** Any failure of a holder is transient, because the next writer avoids that holder. */

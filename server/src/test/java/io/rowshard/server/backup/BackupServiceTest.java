@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.rowshard.backup.BackupRepository;
+import io.rowshard.backup.LocationAccess;
 import io.rowshard.backup.RunParts;
 import io.rowshard.backup.TransferJob;
 import io.rowshard.protocol.Limits;
@@ -16,16 +17,19 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcServer;
 import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,9 +52,9 @@ final class BackupServiceTest {
   @CsvSource({"256, 1", "1536, 5", "8192, 8"})
   void concurrentDownloadsFitInMemory(long memoryMebibytes, int expectedCount) throws IOException {
     Files.createDirectories(directory.resolve("runs/cluster"));
-    try (BackupRepository repository = BackupRepository.open(getLocation())) {
-      repository.writePart(RUN, 0, new byte[RUN.getLength(0) + BackupRepository.TRAILER_BYTES]);
-    }
+    simulation.await(
+        new LocationAccess(client, getLocation(), SECONDS.toNanos(10))
+            .writePart(RUN, 0, new byte[RUN.getLength(0) + BackupRepository.TRAILER_BYTES]));
     MemoryBudget budget = MemoryBudget.divide(memoryMebibytes << 20);
     BackupService service =
         new BackupService(
@@ -69,6 +73,25 @@ final class BackupServiceTest {
       simulation.runFor(Duration.ofMinutes(1)); // The leases expire.
       assertThat(budget.responses().getUsedBytes()).isZero();
     }
+  }
+
+  @Test
+  void blockedUploadFreesItsPartAtTheTimeout() {
+    server.setHungPool(Pool.BACKUP);
+    byte[] part = new byte[RUN.getLength(0) + BackupRepository.TRAILER_BYTES];
+    WeakReference<byte[]> reference = new WeakReference<>(part);
+    CompletableFuture<?> upload =
+        new LocationAccess(server, getLocation(), SECONDS.toNanos(10)).writePart(RUN, 0, part);
+    part = null;
+    System.gc();
+    assertThat(reference.get()).isNotNull();
+
+    simulation.runFor(Duration.ofSeconds(11));
+    System.gc();
+
+    assertThat(upload).isCompletedExceptionally();
+    assertThat(server.getHungTaskCount()).isOne();
+    assertThat(reference.get()).isNull();
   }
 
   private BackupLocation getLocation() {

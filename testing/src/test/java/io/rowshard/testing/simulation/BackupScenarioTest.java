@@ -58,7 +58,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups of a table of counters with idempotency keys, and their restores in other clusters. */
 @ForEachSeed
@@ -125,9 +124,7 @@ class BackupScenarioTest {
   @Test
   void interruptedJobsResume() throws IOException {
     createSource(3, ROW_COUNT);
-    interruptJob(
-        cluster -> new BackupJob(cluster, getLocation(), openRepository(), "first", PART_BYTES),
-        "backup");
+    interruptJob(cluster -> new BackupJob(cluster, getLocation(), "first", PART_BYTES), "backup");
     assertThatThrownBy(() -> createRestoreJob("first", ""))
         .hasMessageContaining("no complete backup");
     BackupSummary backup = awaitJob(createBackupJob("first"));
@@ -427,9 +424,6 @@ class BackupScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A blocked upload cannot be cancelled, and keeps its thread and its memory",
-      withExceptions = AssertionError.class)
   void hungLocationBlocksNoBackupToAnother(@TempDir Path otherDirectory) {
     createSource(4, 4);
     hangUploads().forEach(process -> process.setHungPool(null));
@@ -445,9 +439,7 @@ class BackupScenarioTest {
             .map(server -> requireNonNull(server.getMachine().findProcess()))
             .toList();
     processes.forEach(process -> process.setHungPool(Pool.BACKUP));
-    for (int index = 0;
-        index < TransferJob.MAX_TRANSFERS_PER_SERVER / TRANSFERS_PER_SERVER;
-        index++) {
+    for (int index = 0; index < TransferJob.MAX_TRANSFERS_PER_SERVER; index++) {
       assertThat(tryBackup()).isFalse();
     }
     return processes;
@@ -654,8 +646,7 @@ class BackupScenarioTest {
   }
 
   private BackupJob createBackupJob(String snapshot) {
-    return new BackupJob(
-        connect(scenario.observerProcess), getLocation(), openRepository(), snapshot, PART_BYTES);
+    return new BackupJob(connect(scenario.observerProcess), getLocation(), snapshot, PART_BYTES);
   }
 
   private RestoreJob createRestoreJob(String snapshot, String suffix) throws IOException {

@@ -79,7 +79,7 @@ final class RestoreBeforeSnapshotTimeScenarioTest {
     scenario.save(createOldEvent(eventMillis));
     scenario.simulation.runFor(LIFETIME.multipliedBy(4));
     scenario.simulation.await(scenario.getAdmin().createSnapshot("backup", List.of(TABLE)));
-    awaitJob(new BackupJob(connectToCluster(), location, repository, "backup", 1 << 20));
+    awaitJob(new BackupJob(connectToCluster(), location, "backup", 1 << 20));
 
     scenario = new Scenario(seed);
     List<Node> nodes = scenario.cluster.getNodes();

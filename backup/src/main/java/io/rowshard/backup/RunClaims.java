@@ -1,0 +1,86 @@
+package io.rowshard.backup;
+
+import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.rowshard.protocol.proto.BackupManifest;
+import io.rowshard.protocol.proto.RunClaim;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * The files with which commands exclude each other. A backup claims the runs that it needs, and a
+ * deletion those that it will remove. Each stores its claim before it reads the other kind, so at
+ * least one sees the other. A claim never expires, because its command may be paused.
+ *
+ * <p>Claims lie beside the manifests. Storing one thus refreshes a network file system's cached
+ * listing of all three.
+ */
+final class RunClaims {
+  private static final String BACKUP_SUFFIX = ".claim";
+  private static final String DELETION_SUFFIX = ".deleting";
+
+  private final BackupRepository repository;
+
+  RunClaims(BackupRepository repository) {
+    this.repository = repository;
+  }
+
+  static List<String> listRunNames(BackupManifest manifest) {
+    return RunParts.listRuns(manifest, manifest.getRangesList()).stream()
+        .map(RunParts::getRunName)
+        .toList();
+  }
+
+  /**
+   * The claim remains until its backup is deleted, so a backup needs no permission to delete. A
+   * command that resumes the backup finds the same file.
+   */
+  void claimForBackup(String snapshotName, Collection<String> runNames) throws IOException {
+    RunClaim claim = createClaim(snapshotName, runNames);
+    storeClaim(Hashing.sha256().hashBytes(claim.toByteArray()) + BACKUP_SUFFIX, claim);
+  }
+
+  /** Returns the claim's file name, which no other command has. */
+  String claimForDeletion(String snapshotName, Collection<String> runNames) throws IOException {
+    return storeClaim(UUID.randomUUID() + DELETION_SUFFIX, createClaim(snapshotName, runNames));
+  }
+
+  private static RunClaim createClaim(String snapshotName, Collection<String> runNames) {
+    return RunClaim.newBuilder()
+        .setSnapshotName(snapshotName)
+        .addAllRunNames(runNames.stream().sorted().toList())
+        .build();
+  }
+
+  @CanIgnoreReturnValue
+  private String storeClaim(String baseName, RunClaim claim) throws IOException {
+    String name = BackupRepository.MANIFEST_DIRECTORY + "/" + baseName;
+    var unused = repository.createFile(name, claim);
+    return name;
+  }
+
+  /** Returns the claims of backups, finished or not, by file name. */
+  Map<String, RunClaim> readBackupClaims() throws IOException {
+    return readClaims(BACKUP_SUFFIX);
+  }
+
+  /** Returns the claims of running and interrupted deletions, by file name. */
+  Map<String, RunClaim> readDeletionClaims() throws IOException {
+    return readClaims(DELETION_SUFFIX);
+  }
+
+  private Map<String, RunClaim> readClaims(String suffix) throws IOException {
+    Map<String, RunClaim> claims = new LinkedHashMap<>();
+    for (String name : repository.listManifestDirectory(suffix)) {
+      RunClaim claim = repository.findFile(name, RunClaim.parser());
+      if (claim != null) {
+        claims.put(name, claim);
+      }
+    }
+    return claims;
+  }
+}

@@ -1,0 +1,154 @@
+package io.rowshard.backup;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
+import java.util.function.ObjLongConsumer;
+
+/** A location in memory, whose commands take one step at a time in a seeded order. */
+final class InterleavedStore {
+  interface Command {
+    void run(BackupRepository repository, LocationCall call) throws IOException;
+  }
+
+  final Map<String, byte[]> files = new TreeMap<>();
+  private final List<Process> processes = new ArrayList<>();
+  private final Semaphore stepEnded = new Semaphore(0);
+
+  /** Runs a command without interleaving. */
+  void runCommand(Command command) throws IOException {
+    LocationCall call = new LocationCall(() -> {});
+    command.run(new BackupRepository(new Store(call, () -> {}), call), call);
+  }
+
+  void addCommand(Command command) {
+    Process process = new Process();
+    processes.add(process);
+    new Thread(() -> process.run(command)).start();
+    stepEnded.acquireUninterruptibly();
+  }
+
+  /** Runs all commands to their end. Some pause for long, and some are killed. */
+  void runCommands(Random random, Runnable invariant) {
+    try {
+      while (!processes.isEmpty()) {
+        Process process = processes.get(random.nextInt(processes.size()));
+        process.isKilled = random.nextInt(40) == 0;
+        for (int count = 1 + random.nextInt(1 << random.nextInt(7));
+            count > 0 && !process.hasEnded;
+            count--) {
+          runStep(process);
+          invariant.run();
+        }
+        processes.removeIf(each -> each.hasEnded);
+      }
+    } finally {
+      for (Process process : processes) {
+        process.isKilled = true;
+        process.permit.release();
+      }
+    }
+  }
+
+  private void runStep(Process process) {
+    process.permit.release();
+    stepEnded.acquireUninterruptibly();
+    if (process.failure != null) {
+      throw new AssertionError(process.failure);
+    }
+  }
+
+  private final class Process {
+    final Semaphore permit = new Semaphore(0);
+    boolean isKilled;
+    boolean hasEnded;
+    Throwable failure;
+
+    void run(Command command) {
+      LocationCall call = new LocationCall(() -> {});
+      try {
+        awaitStep();
+        command.run(new BackupRepository(new Store(call, this::awaitStep), call), call);
+      } catch (CancellationException e) {
+        // The process was killed.
+      } catch (IOException | RuntimeException | AssertionError e) {
+        failure = e;
+      }
+      hasEnded = true;
+      stepEnded.release();
+    }
+
+    void awaitStep() {
+      stepEnded.release();
+      permit.acquireUninterruptibly();
+      if (isKilled) {
+        throw new CancellationException();
+      }
+    }
+  }
+
+  private final class Store implements ObjectStore {
+    private final LocationCall call;
+    private final Runnable beforeStep;
+
+    Store(LocationCall call, Runnable beforeStep) {
+      this.call = call;
+      this.beforeStep = beforeStep;
+    }
+
+    @Override
+    public void createDirectory(String directory) {}
+
+    @Override
+    public void writeObject(String name) throws IOException {
+      beforeStep.run();
+      files.put(name, call.getContent());
+    }
+
+    @Override
+    public boolean createObject(String name) throws IOException {
+      beforeStep.run();
+      return files.putIfAbsent(name, call.getContent()) == null;
+    }
+
+    @Override
+    public byte[] readObject(String name, int maxBytes) {
+      beforeStep.run();
+      return files.get(name);
+    }
+
+    /** Omits every file that a real listing could omit. */
+    @Override
+    public void listObjects(String directory, ObjLongConsumer<String> visitor) {
+      beforeStep.run();
+      List<String> names = List.copyOf(files.keySet());
+      beforeStep.run();
+      for (String name : names) {
+        if (name.startsWith(directory + "/") && files.containsKey(name)) {
+          visitor.accept(name, files.get(name).length);
+        }
+      }
+    }
+
+    @Override
+    public void deleteObjects(List<String> names) {
+      for (String name : names) {
+        beforeStep.run();
+        files.remove(name);
+      }
+    }
+
+    @Override
+    public String describeObject(String name) {
+      return name;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,34 @@
+# Deleting backups
+
+## Problem
+
+Backups in a location share parts. A new backup skips the parts that it finds there, so a deletion that runs beside it could remove a part that no manifest lists yet.
+A location offers only atomic creation, listing and deletion, and the commands may run on different machines, with or without a cluster.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| One lock with a lease | A paused deletion resumes after its lease and removes a part that a new backup relies on. A crash blocks every backup until the lease ends. |
+| Delete only parts older than a grace period | A new backup reuses parts of any age. |
+| Never reuse a part's name | Safe without an operator, but it changes the manifest and the upload request, so the previous release could not restore. |
+| A lock in the coordinator | Several clusters share a location, and the source cluster may be gone. |
+| **Claims of runs, without expiry** | Chosen. It needs no clock, and a crash blocks only a backup of the very runs that were being deleted. |
+
+Pruning the oldest backup claims runs that the table has long since merged away, so an interrupted deletion normally blocks nothing. Otherwise the operator states that it is stopped.
+
+## Details that the argument needs
+
+- A backup's claim stays until that backup is deleted. The first version deleted it after the manifest, and then failed against a bucket that permits only list, get and put,
+  which is what the manual had asked for.
+- A deletion of a backup that is still running removes its claim. The backup therefore lists its parts once more after it has stored its manifest, and repairs what is missing.
+  If it crashes just then, its own manifest can lack parts, which `verify` reports.
+- S3 deletions are not retried, because a late first attempt could follow a new upload. A failure leaves the claim.
+
+## Evidence
+
+`BackupDeletionTest` runs the real classes on a store in memory, with 1,500 seeded interleavings of single steps, kills, and listings that omit whatever they may.
+
+## Not tested
+
+NFS. A client there may cache a listing; claims share the manifests' directory so that storing one invalidates that cache.
