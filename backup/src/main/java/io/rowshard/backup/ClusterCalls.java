@@ -53,6 +53,7 @@ public final class ClusterCalls {
     checkArgument(!bootstrapServers.isEmpty(), "bootstrapServers must not be empty");
     this.loop = loop;
     network = ClusterNetwork.createForClient(transport);
+    network.addAliases(bootstrapServers);
     gateways = new ArrayList<>(bootstrapServers);
   }
 
@@ -89,8 +90,10 @@ public final class ClusterCalls {
               if (servers.isEmpty()) {
                 return failedFuture(new RpcException(Code.UNAVAILABLE, "no server is live"));
               }
+              List<Address> addresses = servers.stream().map(ClusterCalls::getAddress).toList();
+              network.removeAliases(addresses::contains);
               gateways =
-                  Stream.concat(gateways.stream(), servers.stream().map(ClusterCalls::getAddress))
+                  Stream.concat(gateways.stream(), addresses.stream())
                       .distinct()
                       .collect(Collectors.toCollection(ArrayList::new));
               return completedFuture(servers);

@@ -42,6 +42,8 @@ import io.rowshard.runtime.TlsCredentials;
 import io.rowshard.segment.peer.SegmentMethods;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,6 +52,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -113,6 +116,30 @@ final class SecuredClusterTest {
   @AfterAll
   void stopCluster() throws IOException {
     cluster.stop();
+  }
+
+  @Test
+  void portProbesDoNotFloodTheLogs() throws Exception {
+    List<LocalNode> nodes =
+        List.of(cluster.getServers().get(0), cluster.findActiveCoordinator().orElseThrow());
+    Random random = new Random(1);
+    for (LocalNode node : nodes) {
+      int lineCount = Files.readAllLines(node.getLogFile()).size();
+      for (int round = 0; round < 60; round++) {
+        byte[] request = new byte[round % 3 == 0 ? 0 : 100];
+        random.nextBytes(request);
+        for (int port : node.getPorts()) {
+          try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.setSoLinger(round % 2 == 0, 0);
+            socket.getOutputStream().write(request);
+          }
+        }
+      }
+      assertThat(createProbe("node").isAccepted(node.getAddress().port())).isTrue();
+
+      assertThat(Files.readAllLines(node.getLogFile()).stream().skip(lineCount))
+          .hasSizeLessThan(20);
+    }
   }
 
   @Test

@@ -74,4 +74,9 @@ public interface Connection {
 
   /** Closes the connection. Its handler receives no further event. */
   void close();
+
+  /** Like {@link #close}, and makes the next connection try the host's other DNS records first. */
+  default void rejectPeer() {
+    close();
+  }
 }

@@ -19,14 +19,11 @@ import java.util.List;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The production {@link Connection}, and the last handler of its channel's pipeline. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures arrive through exceptionCaught.
 final class NettyConnection extends ChannelInboundHandlerAdapter
     implements Connection, FrameReader.Sink {
-  private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
 
   private enum State {
     OPENING,
@@ -39,6 +36,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private final List<ByteBuf> queuedFrames = new ArrayList<>(0);
   private long queuedBytes;
   private boolean inputReceived;
+  private boolean peerRejected;
 
   /** The channel sizes its buffers for a large input, so it reads the input after one. */
   private boolean wasInputLarge;
@@ -105,8 +103,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     return true;
   }
 
-  boolean hasReceivedInput() {
-    return inputReceived;
+  /** Returns whether the peer has answered, and was not rejected. */
+  boolean hasReachedPeer() {
+    return inputReceived && !peerRejected;
   }
 
   boolean isClosed() {
@@ -189,6 +188,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     releaseResources();
   }
 
+  @Override
+  public void rejectPeer() {
+    peerRejected = true;
+    close();
+  }
+
   /** Closes the connection now, and tells the handler in a later task. */
   @Override
   public void fail(IOException cause) {
@@ -196,7 +201,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     if (acceptor != null && NetworkErrors.isCertificateFailure(cause)) {
-      LOG.warn("Refusing {}: {}", requireNonNull(channel).remoteAddress(), cause.getMessage());
+      RefusalLog.logRefusal(requireNonNull(channel), cause);
     }
     releaseResources();
     eventLoop.execute(

@@ -177,7 +177,7 @@ final class NettyNetwork implements Network {
     }
 
     private void handleClose(InetAddress host) {
-      if (!connection.hasReceivedInput()) {
+      if (!connection.hasReachedPeer()) {
         hostRecords.recordFailure(address, host);
       }
     }

@@ -128,6 +128,22 @@ final class NettyNetworkTest {
   }
 
   @Test
+  void connectionAfterRejectedPeerUsesTheNextRecord() throws Exception {
+    Network client = createNetworkWithRecords("127.0.0.2", address.host());
+    Address name = new Address("servers", address.port());
+    try (var otherServer = new ServerSocket(name.port(), 1, InetAddress.getByName("127.0.0.2"))) {
+      RecordingHandler handler = new RecordingHandler();
+      Connection rejected = runtime.call(() -> client.connect(name, handler));
+      try (Socket socket = otherServer.accept()) {
+        socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 7});
+        assertThat(handler.frames.take()).containsExactly(7);
+        runtime.getEventLoop().execute(rejected::rejectPeer);
+        assertThat(connect(client, name, new byte[] {1}).frames.take()).containsExactly(1);
+      }
+    }
+  }
+
+  @Test
   void acceptedSocketProbesIdlePeerWithinOneMinute() throws Exception {
     connect(address, new byte[] {1}).frames.take();
     // The columns are the local address, the remote one, ESTABLISHED, the queues and the timer.

@@ -32,6 +32,7 @@ import io.rowshard.server.write.DelayBudget;
 import io.rowshard.storage.StorageEngines;
 import java.io.File;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -72,6 +73,9 @@ public final class StorageServer {
     long incarnation = loop.getRandom().nextLong();
     IdentityFile identity = new IdentityFile(loop, disk);
     ClusterNetwork network = ClusterNetwork.createForNode(transport, identity.getClusterId());
+    List<String> ownAddresses =
+        List.of(config.clientAddress().toString(), config.peerAddress().toString());
+    network.setIdentity(config.clientAddress(), address -> !ownAddresses.contains(address));
     ClusterMap map = new ClusterMap();
     ServerClock clock = new ServerClock(loop);
     MemoryBudget budget = MemoryBudget.divide(config.memoryBytes());

@@ -42,7 +42,7 @@ final class ProcessNetwork implements Network {
     if (target == null) {
       process.execute(() -> endpoint.fail(new UnknownHostException(address.host())));
     } else if (process.isAlive()) {
-      endpoint.connect(target, address.port());
+      endpoint.connect(network.resolveHost(process.getMachine(), target), address.port());
     }
     return endpoint;
   }

@@ -52,6 +52,7 @@ public final class SimulatedNetwork {
   final SplittableRandom random;
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Map<Link, Long> linkDelayNanos = new HashMap<>();
+  private final Map<Link, SimulatedMachine> outdatedRecords = new HashMap<>();
   private final CRC32C checksum = new CRC32C();
   private List<Stream> blockedStreams = new ArrayList<>();
   private @Nullable FrameFilter frameFilter;
@@ -83,6 +84,19 @@ public final class SimulatedNetwork {
   /** Adds {@code delay} to frames sent from now on, in one direction. */
   public void setLinkDelay(SimulatedMachine source, SimulatedMachine target, Duration delay) {
     linkDelayNanos.put(new Link(source, target), delay.toNanos());
+  }
+
+  /**
+   * Makes the connections that {@code source} opens from now on to the host of {@code named} reach
+   * {@code reached}, as with an outdated DNS record. Passing {@code named} twice corrects that.
+   */
+  public void setHostRecord(
+      SimulatedMachine source, SimulatedMachine named, SimulatedMachine reached) {
+    outdatedRecords.put(new Link(source, named), reached);
+  }
+
+  SimulatedMachine resolveHost(SimulatedMachine source, SimulatedMachine named) {
+    return outdatedRecords.getOrDefault(new Link(source, named), named);
   }
 
   /** Blocks one direction. */

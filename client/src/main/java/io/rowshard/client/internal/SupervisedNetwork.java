@@ -79,6 +79,12 @@ public final class SupervisedNetwork implements Network {
     }
 
     @Override
+    public void rejectPeer() {
+      connection.rejectPeer();
+      close();
+    }
+
+    @Override
     public void onOpen() {
       if (loop.isRunning(generation)) {
         handler.onOpen();

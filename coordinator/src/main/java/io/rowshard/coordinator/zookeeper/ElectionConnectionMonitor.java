@@ -1,5 +1,8 @@
 package io.rowshard.coordinator.zookeeper;
 
+import static io.rowshard.coordinator.zookeeper.ZooKeeperInternals.findField;
+import static io.rowshard.coordinator.zookeeper.ZooKeeperInternals.readField;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -62,7 +65,7 @@ final class ElectionConnectionMonitor {
   void closeSilentConnections(boolean isElecting) {
     Multiset<Socket> previousCounts = silentTickCounts;
     silentTickCounts = HashMultiset.create();
-    for (Map.Entry<?, ?> sender : ((Map<?, ?>) readField(SENDERS, transport)).entrySet()) {
+    for (Map.Entry<?, ?> sender : getSenders().entrySet()) {
       Long memberId = (Long) sender.getKey();
       if (!recentSenderIds.remove(memberId)
           && (isElecting || !electionSenderIds.contains(memberId))) {
@@ -75,31 +78,25 @@ final class ElectionConnectionMonitor {
     }
   }
 
+  /** Closes the connection that was opened for {@code memberId}, if there is one. */
+  void closeConnection(long memberId) {
+    Object sender = getSenders().get(memberId);
+    if (sender != null) {
+      Socket socket = (Socket) readField(SENDER_SOCKET, sender);
+      CLOSING_THREADS.newThread(() -> resetConnection(socket)).start();
+    }
+  }
+
+  private Map<?, ?> getSenders() {
+    return (Map<?, ?>) readField(SENDERS, transport);
+  }
+
   /** Without a linger time, TLS waits for a blocked write. Its own closing alert may block too. */
-  private static void resetConnection(Socket socket) {
+  static void resetConnection(Socket socket) {
     try (socket) {
       socket.setSoLinger(true, 0);
     } catch (IOException e) {
       LOG.debug("Cannot reset the election connection {}", socket, e);
-    }
-  }
-
-  private static Field findField(String className, String fieldName) {
-    try {
-      Field field = Class.forName(className).getDeclaredField(fieldName);
-      field.setAccessible(true);
-      return field;
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError(
-          "this version of ZooKeeper has no field %s.%s".formatted(className, fieldName), e);
-    }
-  }
-
-  private static Object readField(Field field, Object instance) {
-    try {
-      return field.get(instance);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("cannot read " + field, e);
     }
   }
 }

@@ -1,15 +1,22 @@
 package io.rowshard.coordinator.zookeeper;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.rowshard.protocol.proto.ElectionMessage;
 import io.rowshard.protocol.proto.MemberSummary;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
@@ -33,6 +40,17 @@ final class ElectionTransport extends QuorumCnxManager {
 
   /** ZooKeeper's public methods take and return messages, but their content has no accessor. */
   private static final VarHandle MESSAGE_BUFFER = findMessageBuffer();
+
+  /** The member for which the connection of a message was opened. */
+  private static final Field MESSAGE_SOURCE_ID =
+      ZooKeeperInternals.findField(Message.class.getName(), "sid");
+
+  private static final Method HANDLE_CONNECTION =
+      ZooKeeperInternals.findMethod(
+          QuorumCnxManager.class, "handleConnection", Socket.class, DataInputStream.class);
+
+  private static final ThreadFactory CALLER_THREADS =
+      new ThreadFactoryBuilder().setNameFormat("election-accept").setDaemon(true).build();
 
   private final GuardedQuorumPeer peer;
   private final Map<Long, MemberSummary> peerSummaries;
@@ -85,6 +103,28 @@ final class ElectionTransport extends QuorumCnxManager {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of ZooKeeper has no field Message.buffer", e);
     }
+  }
+
+  /** Each caller gets a thread, so that idle ones cannot fill the pool that opens connections. */
+  @Override
+  public void receiveConnectionAsync(Socket socket) {
+    CALLER_THREADS.newThread(() -> receiveConnection(socket)).start();
+  }
+
+  @Override
+  public void receiveConnection(Socket socket) {
+    try {
+      BufferedInputStream input = new BufferedInputStream(socket.getInputStream());
+      if (CallerFilter.isVoter(peer, socket, input)) {
+        HANDLE_CONNECTION.invoke(this, socket, new DataInputStream(input));
+        return;
+      }
+    } catch (IOException e) {
+      LOG.debug("The election connection {} has closed", socket, e);
+    } catch (ReflectiveOperationException e) {
+      LOG.warn("Cannot accept the election connection {}", socket, e);
+    }
+    ElectionConnectionMonitor.resetConnection(socket);
   }
 
   @Override
@@ -149,6 +189,13 @@ final class ElectionTransport extends QuorumCnxManager {
       return null;
     }
     long senderId = message.getSenderId();
+    long expectedId = (Long) ZooKeeperInternals.readField(MESSAGE_SOURCE_ID, received);
+    if (senderId != expectedId) {
+      // ZooKeeper would count the vote for the expected member, and so count the sender's twice.
+      LOG.debug("The address of index={} leads to index={}", expectedId - 1, senderId - 1);
+      connectionMonitor.closeConnection(expectedId);
+      return null;
+    }
     ByteString notification = message.getNotification();
     if (senderId != peer.getMyId()) {
       if (!admitMessage(message)) {

@@ -3,7 +3,9 @@ package io.rowshard.coordinator.zookeeper;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.SocketAddress;
 import java.net.SocketException;
 import java.util.Comparator;
@@ -27,6 +29,14 @@ import org.slf4j.LoggerFactory;
 final class GuardedLeader extends Leader {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedLeader.class);
   private static final long FOLLOWER_CONNECT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
+
+  private static final Field LEARNER_INPUT =
+      ZooKeeperInternals.findField(LearnerHandler.class.getName(), "bufferedInput");
+
+  /** Closes a connection and ends its thread. ZooKeeper would log an exception as an error. */
+  private static final class UnknownCallerError extends Error {
+    private static final long serialVersionUID = 1;
+  }
 
   private final QuorumPeer peer;
   private final long maxQueuedBytes;
@@ -171,13 +181,20 @@ final class GuardedLeader extends Leader {
                         && getAttribute(follower, "packets_received") > 0);
   }
 
-  /** Without a linger time, closing a TLS socket would not end a blocked write. */
+  /** Runs on each accepted connection's own thread, before ZooKeeper reads from it. */
   @Override
   public void addLearnerHandler(LearnerHandler follower) {
     try {
+      // Without a linger time, closing a TLS socket would not end a blocked write.
       follower.getSocket().setSoLinger(true, 0);
     } catch (SocketException e) {
       LOG.debug("The connection to the follower has closed, so its first read fails", e);
+    }
+    BufferedInputStream input =
+        (BufferedInputStream) ZooKeeperInternals.readField(LEARNER_INPUT, follower);
+    if (!CallerFilter.isFollower(peer, follower.getSocket(), input)) {
+      follower.setUncaughtExceptionHandler((thread, failure) -> {});
+      throw new UnknownCallerError();
     }
     super.addLearnerHandler(follower);
   }
@@ -222,5 +239,10 @@ final class GuardedLeader extends Leader {
     long pairIndex = (peer.getMyId() - 1) * memberCount + (memberId - 1);
     long minEpoch = Math.max(acceptedEpoch, peer.getAcceptedEpoch()) + 1;
     return minEpoch + Math.floorMod(pairIndex - minEpoch, memberCount * memberCount);
+  }
+
+  /** Returns the ID of the only member that can propose {@code epoch}. See {@link #selectEpoch}. */
+  static long computeLeaderId(long epoch, int memberCount) {
+    return epoch / memberCount % memberCount + 1;
   }
 }

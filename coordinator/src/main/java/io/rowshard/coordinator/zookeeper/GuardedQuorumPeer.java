@@ -240,12 +240,14 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
+    verifyLeader(epoch);
     super.setCurrentEpoch(epoch);
     DurableSnapLog.syncDirectory(getTxnFactory().getSnapDir());
   }
 
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
+    verifyLeader(epoch);
     // The thread that serves a follower can get here after its leader has shut down.
     synchronized (database.getFiles()) {
       if (!isRunning()) {
@@ -254,6 +256,16 @@ final class GuardedQuorumPeer extends QuorumPeer {
       }
       super.setAcceptedEpoch(Math.max(epoch, readAcceptedEpoch()));
       DurableSnapLog.syncDirectory(getTxnFactory().getSnapDir());
+    }
+  }
+
+  /** An outdated DNS record can lead to another leader than the one that this member elected. */
+  private void verifyLeader(long epoch) throws IOException {
+    long leaderId = GuardedLeader.computeLeaderId(epoch, getView().size());
+    if (getPeerState() == ServerState.FOLLOWING && leaderId != getCurrentVote().getId()) {
+      throw new IOException(
+          "the address of the coordinator with index=%d leads to the one with index=%d"
+              .formatted(getCurrentVote().getId() - 1, leaderId - 1));
     }
   }
 

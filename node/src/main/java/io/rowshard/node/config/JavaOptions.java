@@ -41,6 +41,8 @@ final class JavaOptions {
     options.add("-XX:-UsePerfData");
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("-Dsun.misc.unsafe.memory.access=allow");
+    // By default, a node that restarts with another IP address is unreachable for up to 30 s.
+    options.add("-Dsun.net.inetaddr.ttl=1");
     options.add("-Djdk.nio.maxCachedBufferSize=1048576");
     options.add("-Dio.netty.leakDetection.level=disabled");
     options.add("-Dorg.slf4j.simpleLogger.log.io.rowshard=" + values.get(Settings.LOG_LEVEL));

@@ -9,18 +9,25 @@ import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Connection;
 import io.rowshard.runtime.Network;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
  * A network that reaches only the processes of one cluster that have a compatible protocol version.
  * Table, range, log and file IDs are unique only within a cluster, so a frame from any other could
  * name the wrong data. To a caller, such a peer is a port that refuses connections.
+ *
+ * <p>A node's advertised address identifies it, but an outdated DNS record can lead to another
+ * node. So each connection names the address that it was opened for, and any other node refuses it.
+ * To the caller, the expected node is then unreachable.
  */
 public final class ClusterNetwork implements Network {
   public static final int PROTOCOL_VERSION = 5;
@@ -35,7 +42,13 @@ public final class ClusterNetwork implements Network {
   private final boolean joinsFirstPeer;
   private final Set<VerifiedConnection> connections = new LinkedHashSet<>();
   private final Map<Address, Peer> peers = new HashMap<>();
+
+  /** The addresses that may lead to any node, such as that of a load balancer. */
+  private final Set<Address> aliases = new HashSet<>();
+
   private Handshake handshake;
+  private String ownAddress = "";
+  private Predicate<String> isOtherNode = address -> false;
 
   private ClusterNetwork(Network network, String clusterId, boolean joinsFirstPeer) {
     this.network = network;
@@ -66,6 +79,30 @@ public final class ClusterNetwork implements Network {
     if (!clusterId.equals(handshake.getClusterId())) {
       handshake = handshake.toBuilder().setClusterId(clusterId).build();
       connections.forEach(VerifiedConnection::sendHandshake);
+    }
+  }
+
+  /**
+   * Makes this node refuse each caller that expects an address for which {@code isOtherNode} holds.
+   * The refusal names {@code ownAddress}.
+   */
+  public void setIdentity(Address ownAddress, Predicate<String> isOtherNode) {
+    this.ownAddress = ownAddress.toString();
+    this.isOtherNode = isOtherNode;
+  }
+
+  /** Lets later connections to {@code addresses} reach any node. */
+  public void addAliases(Collection<Address> addresses) {
+    aliases.addAll(addresses);
+  }
+
+  /**
+   * Removes the aliases that {@code isNodeAddress} identifies as a node's own address. That applies
+   * to open connections from their next frame.
+   */
+  public void removeAliases(Predicate<Address> isNodeAddress) {
+    if (aliases.removeIf(isNodeAddress)) {
+      connections.forEach(VerifiedConnection::updateExpectation);
     }
   }
 
@@ -135,6 +172,18 @@ public final class ClusterNetwork implements Network {
 
   Handshake getHandshake() {
     return handshake;
+  }
+
+  boolean isAlias(Address address) {
+    return aliases.contains(address);
+  }
+
+  boolean isOtherNode(String expectedAddress) {
+    return !expectedAddress.isEmpty() && isOtherNode.test(expectedAddress);
+  }
+
+  String getOwnAddress() {
+    return ownAddress;
   }
 
   void recordPeer(Address address, Handshake peer) {

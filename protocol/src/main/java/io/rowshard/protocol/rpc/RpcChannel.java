@@ -169,6 +169,8 @@ public final class RpcChannel {
     isPeerIncompatible = cause instanceof HandshakeException;
     if (isPeerIncompatible) {
       code = Code.CONNECTION_REFUSED;
+    } else if (cause instanceof WrongNodeException) {
+      code = Code.UNREACHABLE; // A refusal would be evidence that the expected node has stopped.
     } else if (open) {
       code = Code.DISCONNECTED;
     } else if (cause instanceof SSLException) {

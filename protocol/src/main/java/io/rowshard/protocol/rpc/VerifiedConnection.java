@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A connection of a {@link ClusterNetwork}. Each end sends its handshake first, and again when it
- * learns its cluster, and delivers a frame only while the two handshakes match.
+ * learns its cluster or which node it expects, and delivers a frame only while the two handshakes
+ * match.
  *
  * <p>Requests follow the handshake without waiting for the peer's, so it costs no round trip. That
  * is safe because frames arrive in order: the receiver has judged the sender's latest handshake
@@ -36,6 +37,9 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   private @Nullable Handshake peer;
   private boolean verified;
 
+  /** Whether only the node whose own address is {@link #target} may answer. */
+  private boolean expectsNode;
+
   private VerifiedConnection(
       ClusterNetwork network,
       @Nullable Address target,
@@ -43,6 +47,7 @@ final class VerifiedConnection implements Connection, Connection.Handler {
       Function<Connection, Handler> handlerFactory) {
     this.network = network;
     this.target = target;
+    expectsNode = target != null && !network.isAlias(target);
     transport = transportFactory.apply(this);
     network.addConnection(this);
     sendHandshake();
@@ -69,9 +74,27 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   }
 
   void sendHandshake() {
-    verified = peer != null && findMismatch(peer) == null;
+    verified = peer != null && findMismatch(peer) == null && !expectsOtherNode(peer);
+    Handshake.Builder handshake = network.getHandshake().toBuilder();
+    if (expectsNode) {
+      handshake.setExpectedAddress(String.valueOf(target));
+    } else if (peer != null && expectsOtherNode(peer)) {
+      handshake.setUnexpectedAddress(network.getOwnAddress());
+    }
     transport.send(
-        Frames.encode(network.getAllocator(), Frames.HANDSHAKE, 0, CODEC, network.getHandshake()));
+        Frames.encode(network.getAllocator(), Frames.HANDSHAKE, 0, CODEC, handshake.build()));
+  }
+
+  /** Names the expected node, if the target has ceased to be an alias. */
+  void updateExpectation() {
+    if (!expectsNode && target != null && !network.isAlias(target)) {
+      expectsNode = true;
+      sendHandshake();
+    }
+  }
+
+  private boolean expectsOtherNode(Handshake remote) {
+    return network.isOtherNode(remote.getExpectedAddress());
   }
 
   @Override
@@ -92,7 +115,7 @@ final class VerifiedConnection implements Connection, Connection.Handler {
       handler.onFrame(frame);
     } else if (peer == null) {
       String reason = "the peer sent no handshake, so it is an older release or another program";
-      LOG.warn("Closing a connection of '{}': {}", getPeerIdentity().name(), reason);
+      LOG.debug("Closing a connection of '{}': {}", getPeerIdentity().name(), reason);
       closeWithFailure(new IOException(reason));
     }
   }
@@ -113,18 +136,21 @@ final class VerifiedConnection implements Connection, Connection.Handler {
     return CODEC.decode(body);
   }
 
-  private void handleHandshake(Handshake handshake) throws HandshakeException {
+  private void handleHandshake(Handshake handshake) throws IOException {
     String mismatch = findMismatch(handshake);
     peer = handshake;
-    verified = mismatch == null;
+    verified = mismatch == null && !expectsOtherNode(handshake);
     if (target != null) {
       if (mismatch != null) {
         throw new HandshakeException(mismatch);
       }
+      if (!handshake.getUnexpectedAddress().isEmpty()) {
+        throw new WrongNodeException(handshake.getUnexpectedAddress());
+      }
       network.recordPeer(target, handshake);
     } else if (!verified) {
       // Closing here would reset a connection with unread requests, and the caller could miss the
-      // cause. It finds the same mismatch in this frame, and closes the connection itself.
+      // cause. It finds that in this frame, and closes the connection itself.
       sendHandshake();
     }
   }
@@ -150,7 +176,7 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   }
 
   private void closeWithFailure(IOException cause) {
-    transport.close();
+    transport.rejectPeer();
     onClose(cause);
   }
 

@@ -24,6 +24,7 @@ import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +85,30 @@ final class ClusterNetworkTest {
   }
 
   @Test
+  void otherNodeServesNoRequestAndIsNoEvidenceOfAStop() throws IOException {
+    RpcChannel channel = openChannel(client, createOtherNode());
+
+    RpcException failure = awaitFailure(callAdmin(channel));
+    assertThat(failure.getCode()).isEqualTo(Code.UNREACHABLE);
+    assertThat(failure).hasMessageContainingAll("to host:1", "the node other:7400");
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(channel.isPeerIncompatible()).isFalse();
+    assertThat(servedCount).isZero();
+  }
+
+  /** The handshake for an alias names no node, like that of the previous release. */
+  @Test
+  void aliasReachesAnyNodeUntilItIsKnownAsTheAddressOfOne() throws IOException {
+    RpcChannel channel = openChannel(client, createOtherNode());
+    client.addAliases(List.of(channel.getAddress()));
+    simulation.await(callAdmin(channel));
+
+    client.removeAliases(channel.getAddress()::equals);
+    assertThat(awaitFailure(callAdmin(channel)).getCode()).isEqualTo(Code.UNREACHABLE);
+    assertThat(servedCount).isEqualTo(1);
+  }
+
+  @Test
   void callerWithoutHandshakeIsNotServed() throws IOException {
     RpcChannel channel = openChannel(caller.getNetwork(), createNode("a"));
     assertThat(awaitFailure(callAdmin(channel))).isNotNull();
@@ -131,6 +156,12 @@ final class ClusterNetworkTest {
 
   private ClusterNetwork createNode(String clusterId) {
     return ClusterNetwork.createForNode(host.getNetwork(), clusterId);
+  }
+
+  private ClusterNetwork createOtherNode() {
+    ClusterNetwork node = createNode("a");
+    node.setIdentity(new Address("other", 7400), address -> !address.equals("other:7400"));
+    return node;
   }
 
   /** Opens a channel to a later release, which answers the first call with an empty response. */

@@ -273,6 +273,9 @@ final class FaultInjector {
         slow.setSendDelay(choices.chooseDuration(10, 5_000));
         schedule.scheduleRepair(duration, () -> slow.setSendDelay(Duration.ZERO));
       }
+      case ADDRESS_SWAP ->
+          swapAddresses(
+              choices.isChosen(0.25) ? cluster.getCoordinators() : runningServers, duration);
       case CONNECTION_RESETS -> injectFrameFault(chooseMachine(machine), Verdict.RESET, duration);
       case FRAME_LOSS -> injectFrameFault(chooseMachine(machine), Verdict.DISCARD_REST, duration);
       case LATE_FRAMES -> {
@@ -358,6 +361,24 @@ final class FaultInjector {
       // A new term has no earlier readings to compare with.
       cluster.getStore().expireTerm();
     }
+  }
+
+  private void swapAddresses(List<Node> nodes, Duration duration) {
+    SimulatedMachine first = choices.chooseElement(nodes).getMachine();
+    SimulatedMachine second = choices.chooseElement(nodes).getMachine();
+    for (SimulatedMachine caller :
+        choices.chooseSubset(List.copyOf(simulation.getMachines()), 0.7)) {
+      network.setHostRecord(caller, first, second);
+      network.setHostRecord(caller, second, first);
+      schedule.scheduleRepair(
+          duration,
+          () -> {
+            network.setHostRecord(caller, first, first);
+            network.setHostRecord(caller, second, second);
+          });
+    }
+    network.resetConnections(first);
+    network.resetConnections(second);
   }
 
   private Node chooseCoordinator() {

@@ -65,6 +65,8 @@ public enum FaultType {
   /** The servers of one rack reach only each other. */
   RACK_PARTITION,
   SLOW_NETWORK,
+  /** Two nodes swap their IP addresses, and some machines keep the old DNS records for a while. */
+  ADDRESS_SWAP,
   CONNECTION_RESETS,
   /** Connections from one machine silently stop delivering, which loses requests and replies. */
   FRAME_LOSS,

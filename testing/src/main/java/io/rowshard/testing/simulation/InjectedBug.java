@@ -61,6 +61,7 @@ enum InjectedBug {
   NO_FILE_ID_FLOOR,
   COORDINATOR_REPLY_BEFORE_COMMIT,
   NO_CLUSTER_CHECK,
+  NO_NODE_CHECK,
   TABLE_CHANGE_NOT_AWAITED,
   CLOCK_VOTE_AMONG_RESPONDERS,
   CLOCK_VOTE_BY_NAME,
@@ -225,6 +226,8 @@ enum InjectedBug {
               "storage.run.FilterGroup", "findCandidateRuns", "return new java.util.BitSet();");
       case NO_CLUSTER_CHECK ->
           replaceBody("protocol.rpc.VerifiedConnection", "findMismatch", "return null;");
+      case NO_NODE_CHECK ->
+          replaceBody("protocol.rpc.ClusterNetwork", "isOtherNode", "return false;");
       case TABLE_CHANGE_NOT_AWAITED ->
           replaceBody("coordinator.service.TableChangeEnforcer", "findWaitReason", "return null;");
       case CLOCK_VOTE_AMONG_RESPONDERS ->

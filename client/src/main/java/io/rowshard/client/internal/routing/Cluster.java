@@ -36,6 +36,7 @@ public record Cluster(
       ClusterClock clock) {
     ClusterNetwork clusterNetwork = ClusterNetwork.createForClient(network);
     clusterNetwork.joinCluster(clusterId);
+    clusterNetwork.addAliases(bootstrapServers);
     LocationCache cache = new LocationCache();
     ServerChannels channels =
         new ServerChannels(context.loop(), clusterNetwork, bootstrapServers, cache);

@@ -428,6 +428,7 @@ public final class Locator {
     boolean isChanged = isCurrent && update.getVersion() > cache.getOldestVersion();
     if (isCurrent) {
       cache.apply(finished.request.getTableNamesList(), deniedTables, update);
+      channels.identifyBootstrapServers();
       cache.recordTableAges(response.getAgeNanosByTableIdMap(), nowNanos);
     }
     if (isChanged) {

@@ -51,6 +51,11 @@ public final class ServerChannels {
     return cache.getLiveServers().isEmpty() ? bootstrapServers : cache.getLiveServers();
   }
 
+  /** Makes the bootstrap addresses that the map lists lead only to those servers. */
+  void identifyBootstrapServers() {
+    network.removeAliases(cache::containsServer);
+  }
+
   public RpcChannel getChannel(Address address) {
     return channels.computeIfAbsent(address, this::createChannel);
   }

@@ -1,0 +1,12 @@
+package io.rowshard.protocol.rpc;
+
+import java.io.IOException;
+
+/** The address has led to another node of the cluster, which discards all requests. */
+final class WrongNodeException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  WrongNodeException(String peerAddress) {
+    super("the address leads to the node " + peerAddress + "; a DNS record may be outdated");
+  }
+}

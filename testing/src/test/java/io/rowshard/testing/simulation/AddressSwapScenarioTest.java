@@ -1,0 +1,102 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.createIncrement;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.GetMetricsRequest;
+import io.rowshard.protocol.rpc.ClusterNetwork;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.Address;
+import io.rowshard.simulator.SimulatedMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** For a few seconds, a caller's DNS records lead to other nodes of the same cluster. */
+@ForEachSeed
+class AddressSwapScenarioTest {
+  private static final Duration CACHE_DURATION = Duration.ofSeconds(3);
+
+  private final Scenario scenario;
+
+  AddressSwapScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+  }
+
+  @Test
+  void runningClientLeavesTheWrongServer() {
+    shiftRecords(scenario.clientMachine, scenario.cluster.getServers(), 1);
+    scenario.network.resetConnections(scenario.clientMachine);
+
+    assertSavedAfterCorrection(scenario.client, scenario.clientMachine);
+  }
+
+  /** Its first connections open before it knows that the bootstrap addresses are servers' own. */
+  @Test
+  void newClientLeavesTheWrongBootstrapServer() {
+    SimulatedMachine machine = scenario.simulation.addMachine("new-client");
+    shiftRecords(machine, scenario.cluster.getServers(), 1);
+    ClientCore client =
+        SimulatedCluster.createClient(
+            machine.startProcess(),
+            List.of(scenario.getOwner()),
+            ClientConfig.builder(),
+            ClientTuning.defaults());
+
+    assertSavedAfterCorrection(client, machine);
+  }
+
+  @Test
+  void wrongCoordinatorDoesNotAnswer() {
+    List<Node> coordinators = scenario.cluster.getCoordinators();
+    SimulatedMachine caller = scenario.observerProcess.getMachine();
+    Address address =
+        coordinators.get(0).getMachine().getAddress(SimulatedCluster.COORDINATOR_PORT);
+    RpcChannel channel =
+        new RpcChannel(
+            scenario.observerProcess,
+            ClusterNetwork.createForNode(scenario.observerProcess.getNetwork(), ""),
+            address);
+    shiftRecords(caller, coordinators, 1);
+    CompletableFuture<?> call = fetchMetrics(channel);
+    assertThatThrownBy(() -> scenario.simulation.await(call))
+        .rootCause()
+        .hasMessageContaining("leads to the node " + coordinators.get(1).getMachine().getHost());
+
+    shiftRecords(caller, coordinators, 0);
+    assertThat(scenario.simulation.await(fetchMetrics(channel))).isNotNull();
+  }
+
+  private static CompletableFuture<?> fetchMetrics(RpcChannel channel) {
+    return channel.call(
+        Methods.GET_METRICS, GetMetricsRequest.getDefaultInstance(), CACHE_DURATION.toNanos());
+  }
+
+  private void assertSavedAfterCorrection(ClientCore client, SimulatedMachine machine) {
+    CompletableFuture<WriteResult> write = client.write(createIncrement(1));
+    scenario.simulation.runFor(CACHE_DURATION);
+    assertThat(write).isNotDone();
+
+    shiftRecords(machine, scenario.cluster.getServers(), 0);
+    scenario.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(write).isCompleted();
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(1);
+  }
+
+  /** Makes the name of each node lead to the one {@code offset} positions after it. */
+  private void shiftRecords(SimulatedMachine caller, List<Node> nodes, int offset) {
+    for (int index = 0; index < nodes.size(); index++) {
+      scenario.network.setHostRecord(
+          caller,
+          nodes.get(index).getMachine(),
+          nodes.get((index + offset) % nodes.size()).getMachine());
+    }
+  }
+}
