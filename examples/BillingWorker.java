@@ -1,8 +1,10 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.rowshard.client.Condition;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
+import io.rowshard.client.RowWriter;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
 import java.util.List;
@@ -18,20 +20,26 @@ import java.util.Optional;
  *
  * <p>The worker stores a checkpoint only after a flush, so it never skips an event. After a crash it
  * repeats the events since that checkpoint: the puts write the same cells again, and the increments
- * have no effect, because their idempotency keys are known.
+ * have no effect, because their idempotency keys are known. Once the table has dropped those keys,
+ * after 24 hours, the event times make the replay fail with KEY_EXPIRED instead of billing twice.
  */
 public final class BillingWorker {
   private static final String TABLE = "billing-example";
   private static final byte[] CHECKPOINT_KEY = encode("checkpoint");
+  private static final byte[] INPUT_KEY = encode("input");
   private static final int EVENT_COUNT = 10_000;
   private static final int CHECKPOINT_INTERVAL = 1_000;
   private static final int CRASH_OFFSET = 4_700;
   private static final int ACCOUNT_COUNT = 10;
 
-  /** An entry of a replayable input, such as a queue's partition. Its offset identifies it. */
-  private record Event(int offset, String account, long cents) {
-    static Event read(int offset) {
-      return new Event(offset, "account-" + offset % ACCOUNT_COUNT, 1 + offset % 7);
+  /**
+   * An entry of a replayable input, such as a queue's partition. Its offset identifies it, and a
+   * replay returns the same time.
+   */
+  private record Event(int offset, long timeMillis, String account, long cents) {
+    static Event read(long inputStartMillis, int offset) {
+      String account = "account-" + offset % ACCOUNT_COUNT;
+      return new Event(offset, inputStartMillis + offset, account, 1 + offset % 7);
     }
   }
 
@@ -42,36 +50,49 @@ public final class BillingWorker {
       System.err.println("usage: BillingWorker HOST:PORT [--crash]");
       System.exit(2);
     }
-    try (RowshardClient client = RowshardClient.connect(arguments[0])) {
+    try (RowshardClient client = RowshardClient.connect(arguments[0]);
+        RowWriter writer = client.createWriter()) {
       createTableIfAbsent(client);
-      ingestEvents(client, List.of(arguments).contains("--crash"));
-      verifyBill(client);
+      long inputStartMillis = openInput(client, writer);
+      boolean shouldCrash = List.of(arguments).contains("--crash");
+      ingestEvents(writer, inputStartMillis, readCheckpoint(client), shouldCrash);
+      verifyBill(client, inputStartMillis);
     }
   }
 
-  private static void ingestEvents(RowshardClient client, boolean shouldCrash) {
-    int firstOffset = readCheckpoint(client);
+  /** Returns the time of the first event. It is stored, because this input is generated. */
+  private static long openInput(RowshardClient client, RowWriter writer) {
+    byte[] startMillis = encode("" + (System.currentTimeMillis() - EVENT_COUNT));
+    Put input = new Put(TABLE, INPUT_KEY).add("start", startMillis);
+    writer.write(input.condition(Condition.isAbsent("start")));
+    writer.flush();
+    byte[] stored = client.get(TABLE, INPUT_KEY).orElseThrow().getValue("start");
+    return Long.parseLong(new String(stored, UTF_8));
+  }
+
+  private static void ingestEvents(
+      RowWriter writer, long inputStartMillis, int firstOffset, boolean shouldCrash) {
     System.out.println("starting at offset " + firstOffset);
     for (int offset = firstOffset; offset < EVENT_COUNT; offset++) {
-      Event event = Event.read(offset);
+      Event event = Event.read(inputStartMillis, offset);
       byte[] eventId = encode("event-" + event.offset());
-      client.write(new Put(TABLE, eventId).add("account", encode(event.account())));
+      writer.write(new Put(TABLE, eventId).add("account", encode(event.account())));
       var billed =
-          client.write(
+          writer.write(
               new Increment(TABLE, encode(event.account()))
                   .add("cents", event.cents())
-                  .idempotencyKey(eventId));
+                  .idempotencyKey(eventId, event.timeMillis()));
       if (shouldCrash && offset == CRASH_OFFSET) {
         billed.join();
         System.out.println("crashing after billing offset " + offset + ", before its checkpoint");
         Runtime.getRuntime().halt(1);
       }
       if ((offset + 1) % CHECKPOINT_INTERVAL == 0) {
-        client.flush(); // Throws if any write failed, so the checkpoint never passes it.
-        client.write(new Put(TABLE, CHECKPOINT_KEY).add("offset", encode("" + (offset + 1))));
+        writer.flush(); // Throws if any write failed, so the checkpoint never passes it.
+        writer.write(new Put(TABLE, CHECKPOINT_KEY).add("offset", encode("" + (offset + 1))));
       }
     }
-    client.flush();
+    writer.flush();
   }
 
   private static int readCheckpoint(RowshardClient client) {
@@ -79,10 +100,10 @@ public final class BillingWorker {
     return offset.map(text -> Integer.parseInt(new String(text, UTF_8))).orElse(0);
   }
 
-  private static void verifyBill(RowshardClient client) {
+  private static void verifyBill(RowshardClient client, long inputStartMillis) {
     long expectedCents = 0;
     for (int offset = 0; offset < EVENT_COUNT; offset++) {
-      expectedCents += Event.read(offset).cents();
+      expectedCents += Event.read(inputStartMillis, offset).cents();
     }
     long billedCents = 0;
     for (int account = 0; account < ACCOUNT_COUNT; account++) {

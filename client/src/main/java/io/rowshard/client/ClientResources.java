@@ -117,7 +117,7 @@ public final class ClientResources implements AutoCloseable {
         .map(client -> client.closeWithoutReport(Duration.ZERO))
         .toList()
         .forEach(FutureWaits::join);
-    clients.forEach(client -> FutureWaits.join(client.whenFailuresRecorded()));
+    clients.forEach(client -> FutureWaits.join(client.getFailureLog().whenListenerNotified()));
     ioThreads.forEach(thread -> thread.runtime.close());
     callbackThreads.shutdown();
   }

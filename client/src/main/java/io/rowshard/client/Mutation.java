@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * An atomic change to one row.
  *
  * <p>A mutation is not thread-safe and does not copy the arrays that it is given. {@link
- * RowshardClient#write} copies their contents, so they may be reused once it returns.
+ * RowWriter#write} copies their contents, so they may be reused once it returns.
  */
 public abstract sealed class Mutation permits Put, Increment, Append, Delete, RowMutations {
   /**
@@ -91,7 +91,8 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete, Ro
     return repetitions;
   }
 
-  final void setRepetitions(Object repetitions) {
+  /** For the client's implementation. */
+  public final void setRepetitions(Object repetitions) {
     this.repetitions = repetitions;
   }
 

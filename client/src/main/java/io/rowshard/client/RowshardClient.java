@@ -1,16 +1,15 @@
 package io.rowshard.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.client.internal.FailureOwner;
+import io.rowshard.client.internal.Flush;
 import io.rowshard.client.internal.SupervisedLoop;
 import io.rowshard.client.internal.SupervisedNetwork;
 import io.rowshard.client.internal.write.PendingWrite;
-import io.rowshard.runtime.FutureWaits;
 import io.rowshard.runtime.Network;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.IOException;
@@ -18,8 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  * A client of one cluster, with one buffer, one session and one write order. Thread-safe.
  *
  * <pre>{@code
- * try (RowshardClient client = RowshardClient.connect("127.0.0.1:7400")) {
- *   client.write(new Put("telemetry", key).add("speed", value));
- *   client.write(new Increment("billing", key).add("events", 1));
- *   client.flush();
+ * try (RowshardClient client = RowshardClient.connect("127.0.0.1:7400");
+ *     RowWriter writer = client.createWriter()) {
+ *   writer.write(new Put("telemetry", key).add("speed", value));
+ *   writer.write(new Increment("billing", key).add("events", 1));
+ *   writer.flush();
  * }
  * }</pre>
  *
@@ -43,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * started.
  */
 public final class RowshardClient implements AutoCloseable {
-  private static final long BACKLOG_POLL_NANOS = MILLISECONDS.toNanos(1);
-
   /** Bounds the deletes that {@link #deletePrefix} issues after one has failed. */
   private static final int DELETES_PER_FLUSH = 50_000;
 
@@ -52,6 +48,7 @@ public final class RowshardClient implements AutoCloseable {
   private final ClientResources resources;
   private final CallbackDispatcher dispatcher;
   private final ClientCore core;
+  private final BlockingWrites writes;
   private final Admin admin;
   private final SupervisedLoop loop;
   private final Consumer<Throwable> restartListener;
@@ -71,6 +68,7 @@ public final class RowshardClient implements AutoCloseable {
                 new ClientCore(
                     config, ClientTuning.defaults(), thread.loop, network, thread.dispatcher));
     restartListener = core::restart;
+    writes = new BlockingWrites(core, dispatcher, config.getDeliveryTimeout());
     admin = new BlockingAdmin(core.getAdmin());
     resources.addClient(core);
     loop.addRestartListener(restartListener);
@@ -100,18 +98,17 @@ public final class RowshardClient implements AutoCloseable {
   }
 
   /**
-   * Buffers a copy of {@code mutation}. This client's writes to one row are applied in the order of
-   * these calls, each at most once.
-   *
-   * <p>Blocks while the buffer is full, at most for {@code deliveryTimeout}. The {@link
-   * OverflowPolicy} determines whether stalled ranges may fill it. An interrupted thread does not
-   * block; it behaves as in {@link #tryWrite}.
-   *
-   * @return a future that completes when the mutation is synced on three machines and visible to
-   *     every later read, or fails with a {@link WriteException} by {@code deliveryTimeout}
+   * Returns a new writer, which owns the failures of its writes. It is cheap, and opens nothing.
+   */
+  public RowWriter createWriter() {
+    return new RowWriter(writes, core.getFailureLog().createWriterOwner());
+  }
+
+  /**
+   * Like {@link RowWriter#write}, but a failure belongs to the calling thread; see {@link #flush}.
    */
   public CompletableFuture<WriteResult> write(Mutation mutation) {
-    return addWrite(mutation, PendingWrite.NO_EXPIRY);
+    return writes.write(getThreadOwner(), mutation, PendingWrite.NO_EXPIRY);
   }
 
   /**
@@ -120,82 +117,65 @@ public final class RowshardClient implements AutoCloseable {
    */
   public CompletableFuture<WriteResult> writeWithDeadline(Mutation mutation, long deadlineNanos) {
     // The clocks are read in this order so that a pause between them cannot extend the deadline.
-    return addWrite(mutation, core.getNowNanos() + (deadlineNanos - System.nanoTime()));
-  }
-
-  private CompletableFuture<WriteResult> addWrite(Mutation mutation, long expiryNanos) {
-    if (Thread.currentThread().isInterrupted()) {
-      return core.addWrite(mutation, /* mayExceedCapacity= */ false, expiryNanos);
-    }
-    CompletableFuture<WriteResult> result =
-        core.addWrite(mutation, /* mayExceedCapacity= */ true, expiryNanos);
-    try {
-      CompletableFuture<Void> writable = core.whenWritable();
-      if (!writable.isDone() || dispatcher.isBacklogged()) {
-        awaitCapacity(writable, expiryNanos);
-      }
-    } catch (OutOfMemoryError e) {
-      // The write is buffered. A caller that got this error instead of the future would repeat it.
-    }
-    return result;
+    return writes.write(
+        getThreadOwner(), mutation, core.getNowNanos() + (deadlineNanos - System.nanoTime()));
   }
 
   /** Like {@link #write}, but never blocks: with a full buffer the write fails as not applied. */
   public CompletableFuture<WriteResult> tryWrite(Mutation mutation) {
-    return core.tryWrite(mutation);
+    return writes.tryWrite(getThreadOwner(), mutation);
   }
 
   /**
    * Sends all earlier writes at once, and waits until their futures are done.
    *
-   * <p>A normal return proves that every write of this thread since its previous flush is saved. An
-   * interrupted flush consumes no failure.
+   * <p>A normal return proves that every {@link #write} of this thread since its previous flush is
+   * saved. It proves nothing about a {@link RowWriter}. An interrupted flush releases no failure.
    *
-   * @throws FlushException for the failed writes that no flush has thrown, and for those of the
-   *     calling thread that were not thrown to it
+   * @throws FlushException for the calling thread's failures that were neither thrown to it nor
+   *     dismissed, and for other threads' failures that no flush has reported. If a task of a
+   *     {@code ForkJoinPool} has flushed inside a wait of this thread, its failures are thrown
+   *     again.
    */
   public void flush() {
-    dispatcher.checkCanAwaitCompletion();
-    Blocking.await(core.flushWithoutReport());
-    Blocking.await(core.whenFailuresRecorded());
-    core.throwFailures();
+    writes.flush(getThreadOwner(), Flush.Kind.BLOCKING);
   }
 
   /**
-   * Like {@link #flush}, without waiting. The failures of this thread's later writes belong to its
-   * later flushes.
-   *
-   * <p>If the future or a stage derived from it is cancelled or times out, or its {@code get} is
-   * interrupted, this thread's next flush also reports its failures. If none of them gets a {@code
-   * get}, {@code join} or exception handler, this thread's {@link #close} does. Futures such as
-   * that of {@code allOf} are not derived stages.
+   * Like {@link RowWriter#flushAsync}, for the calling thread's writes and for other threads'
+   * failures that no flush has reported.
    */
   public CompletableFuture<Void> flushAsync() {
-    return core.flush();
+    return writes.flushAsync(getThreadOwner());
+  }
+
+  /** Like {@link RowWriter#dismissFailures}, for a flush of any thread or writer of this client. */
+  public void dismissFailures(FlushException handled) {
+    core.getFailureLog().dismissFailures(handled);
   }
 
   /**
    * Deletes each row whose key starts with {@code prefix} and that was saved before this call, and
-   * returns their number. This is a scan, a {@link Delete} for each row and a {@link #flush}. It is
-   * not atomic, and is safe to repeat. {@link Admin#purgeTable} then removes the rows from all
-   * files.
+   * returns their number. This is a scan and a {@link Delete} for each row. It is not atomic, and
+   * is safe to repeat. {@link Admin#purgeTable} then removes the rows from all files.
    *
    * @throws IllegalArgumentException if {@code prefix} is empty
+   * @throws FlushException if a delete fails
    */
   public long deletePrefix(String table, byte[] prefix) {
     checkArgument(
         prefix.length > 0, "prefix is empty, which would delete all rows of table %s", table);
     ReadOptions options = ReadOptions.DEFAULT.withKeysOnly().withColumnLimit(1);
     long rowCount = 0;
-    try (RowScanner rows = scan(table, prefix, RowKeys.getPrefixEnd(prefix), options)) {
+    try (RowScanner rows = scan(table, prefix, RowKeys.getPrefixEnd(prefix), options);
+        RowWriter writer = createWriter()) {
       for (Row row : rows) {
-        var unused = write(new Delete(table, row.getKey()));
+        var unused = writer.write(new Delete(table, row.getKey()));
         if (++rowCount % DELETES_PER_FLUSH == 0) {
-          flush();
+          writer.flush();
         }
       }
     }
-    flush();
     return rowCount;
   }
 
@@ -302,8 +282,8 @@ public final class RowshardClient implements AutoCloseable {
   /**
    * Flushes, then releases the connections and this client's own thread.
    *
-   * @throws FlushException like {@link #flush}, and for this thread's {@link #flushAsync} results
-   *     that nobody retrieved
+   * @throws FlushException like {@link #flush}, and for every failure of this client or its writers
+   *     that no blocking flush has thrown and {@code dismissFailures} has not taken
    */
   @Override
   public void close() {
@@ -318,8 +298,7 @@ public final class RowshardClient implements AutoCloseable {
     // If this throws an OutOfMemoryError, the pending writes still need the I/O thread.
     Blocking.awaitUninterruptibly(core.closeWithoutReport(timeout));
     try {
-      Blocking.awaitUninterruptibly(core.whenFailuresRecorded());
-      core.throwCloseFailures();
+      writes.throwCloseFailures();
     } finally {
       loop.removeRestartListener(restartListener);
       resources.removeClient(core);
@@ -329,22 +308,7 @@ public final class RowshardClient implements AutoCloseable {
     }
   }
 
-  /** Waits for space in the buffer, and for slow callbacks, whose queue would otherwise grow. */
-  private void awaitCapacity(CompletableFuture<Void> writable, long expiryNanos) {
-    long startNanos = System.nanoTime();
-    long nowNanos = core.getNowNanos();
-    long timeoutNanos =
-        Math.min(expiryNanos, nowNanos + config.getDeliveryTimeout().toNanos()) - nowNanos;
-    try {
-      FutureWaits.get(writable, timeoutNanos);
-      while (dispatcher.isBacklogged() && System.nanoTime() - startNanos < timeoutNanos) {
-        NANOSECONDS.sleep(BACKLOG_POLL_NANOS);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    } catch (ExecutionException | TimeoutException e) {
-      // The write is buffered, and its own future reports the outcome.
-    }
-    core.recordBlockedTime(System.nanoTime() - startNanos);
+  private FailureOwner getThreadOwner() {
+    return core.getFailureLog().getThreadOwner();
   }
 }

@@ -1,6 +1,5 @@
 package io.rowshard.client;
 
-import io.rowshard.client.internal.Repetitions;
 import org.jspecify.annotations.Nullable;
 
 /** The failure of one mutation. It has no stack trace, because it arises on an I/O thread. */
@@ -22,7 +21,6 @@ public final class WriteException extends RowshardException {
     this.status = status;
     this.mutation = mutation;
     this.nonce = nonce;
-    mutation.setRepetitions(new Repetitions());
   }
 
   /** For the client's implementation; gives a decoded mutation the identity of its original. */
@@ -46,10 +44,9 @@ public final class WriteException extends RowshardException {
    * Returns a copy with the effect that the mutation had when {@code write} was called; its columns
    * may be sorted and combined. The copy {@linkplain Mutation#equals equals} the original.
    *
-   * <p>To repeat the write, pass this copy to {@code write}. One client saves the unchanged copy of
-   * an increment or append once. A further write of it reports {@link WriteResult#isDuplicate},
-   * unless this client has since put or deleted all its columns without a condition or timestamp.
-   * Steps of a later failed {@link RowMutations} that is itself saved once do not count.
+   * <p>To repeat the write, pass this copy to {@code write}. One client saves the unchanged copy
+   * once, at its first successful write, so all recipients of a failure may repeat it. A further
+   * write of it has no effect and reports {@link WriteResult#isDuplicate}.
    */
   public Mutation getMutation() {
     return mutation;

@@ -152,7 +152,7 @@ class BatchingTest {
   }
 
   @Test
-  void flushReportsTheTotalCountAndABoundedList() {
+  void flushCountsAndListsEveryFailure() {
     ClientCore client = test.connect();
     test.getServer(0).refusal = WriteOutcome.DENIED;
     var writes =
@@ -161,7 +161,7 @@ class BatchingTest {
     FlushException report = test.awaitFailure(client.flush(), FlushException.class);
 
     assertThat(report.getFailureCount()).isEqualTo(3_000);
-    assertThat(report.getFailures()).hasSize(1_000);
+    assertThat(report.getFailures()).hasSize(3_000);
     assertThat(writes).allMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(client.getMetrics().getBufferedBytes()).isZero();
   }

@@ -2,11 +2,11 @@ package io.rowshard.client;
 
 import static io.rowshard.client.ClientSimulation.createIncrement;
 import static io.rowshard.client.ClientSimulation.encode;
+import static io.rowshard.client.RowWriterTest.listFailedMutations;
 import static java.time.Duration.ofMillis;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.runtime.Address;
@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Callbacks and failure listeners that block, on real threads. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -154,9 +153,6 @@ class BlockingCallbackTest {
 
   /** There are many pairs of callbacks, because a stall can replace the thread within a pair. */
   @Test
-  @ExpectedToFail(
-      value = "A callback thread keeps its interrupt status between callbacks",
-      withExceptions = MultipleFailuresError.class)
   void interruptStatusOfACallbackFailsNoFlushInALaterOne() throws Exception {
     AtomicInteger callbackCount = new AtomicInteger();
     Set<ErrorCode> errorCodes = ConcurrentHashMap.newKeySet();
@@ -177,7 +173,7 @@ class BlockingCallbackTest {
       writeWithCallbacks(client, 200, interruptOrFlush).get(60, SECONDS);
     }
 
-    assertSoftly(softly -> softly.assertThat(errorCodes).doesNotContain(ErrorCode.INTERRUPTED));
+    assertThat(errorCodes).doesNotContain(ErrorCode.INTERRUPTED);
   }
 
   @Test
@@ -194,7 +190,7 @@ class BlockingCallbackTest {
             })
         .get(30, SECONDS);
 
-    client.close();
+    assertThat(listFailedMutations(client::close)).hasSize(1);
   }
 
   @Test
@@ -217,7 +213,7 @@ class BlockingCallbackTest {
             })
         .get(60, SECONDS);
 
-    client.close();
+    assertThat(listFailedMutations(client::close)).hasSize(1);
   }
 
   @Test

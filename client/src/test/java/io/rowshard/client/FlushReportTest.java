@@ -2,15 +2,17 @@ package io.rowshard.client;
 
 import static io.rowshard.client.ClientSimulation.createIncrement;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.base.Throwables;
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.FailureOwner;
+import io.rowshard.client.internal.write.PendingWrite;
 import io.rowshard.protocol.client.WriteOutcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * Which flush reports which failure. Writes to keys from "a" fail on the server, those to keys from
@@ -51,13 +52,13 @@ final class FlushReportTest {
             flushBatch("", "b4"),
             flushBatch("a5", "a6"));
 
-    assertThat(flushes.stream().map(this::listFailedKeys))
+    assertThat(flushes.stream().map(this::listAndDismissFailedKeys))
         .containsExactly(List.of(), List.of("a2"), List.of(), List.of(""), List.of("a5", "a6"));
     assertThat(listFailedKeys(client.close(ofSeconds(1)))).isEmpty();
   }
 
   @Test
-  void flushReportsItsBatchAfterLaterFailuresHaveFilledTheList() {
+  void flushListsAllFailuresOfItsBatch() {
     var first = flushBatch("a");
     for (int index = 0; index < 1_500; index++) {
       writeRows("");
@@ -67,7 +68,7 @@ final class FlushReportTest {
     assertThat(listFailedKeys(first)).containsExactly("a");
     FlushException report = test.awaitFailure(second, FlushException.class);
     assertThat(report.getFailureCount()).isEqualTo(1_500);
-    assertThat(report.getFailures()).hasSize(1_000);
+    assertThat(report.getFailures()).hasSize(1_500);
     assertThat(listFailedKeys(client.flush())).isEmpty();
   }
 
@@ -77,10 +78,7 @@ final class FlushReportTest {
     writeRows("");
 
     assertThat(listFailedKeys(flush)).isEmpty();
-    assertThatThrownBy(
-            CompletableFuture.runAsync(client::throwFailures, task -> new Thread(task).start())
-                ::join)
-        .hasMessageContaining("failure_count=1;");
+    assertThat(listFailedKeys(callOnNewThread(client::flush))).containsExactly("");
   }
 
   static List<Consumer<CompletableFuture<Void>>> createAbortedWaits() {
@@ -103,7 +101,7 @@ final class FlushReportTest {
     abortedWait.accept(flushBatch("a2"));
     test.simulation.runFor(ofSeconds(1));
 
-    assertThat(listFailedKeys(client.flush())).containsExactlyInAnyOrder("a1", "a2");
+    assertThat(listAndDismissFailedKeys(client.flush())).containsExactlyInAnyOrder("a1", "a2");
     assertThat(listFailedKeys(client.close(ofSeconds(1)))).isEmpty();
   }
 
@@ -118,9 +116,6 @@ final class FlushReportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The join of any derived stage counts as a retrieval of the failures",
-      withExceptions = MultipleFailuresError.class)
   void joinOfAStageThatATimerCompletedRetrievesNoFailure() {
     CompletableFuture<Void> timer = new CompletableFuture<>();
     var flush = flushBatch("a");
@@ -132,21 +127,22 @@ final class FlushReportTest {
 
     List<String> failedKeys = listFailedKeys(client.close(ofSeconds(1)));
 
-    assertSoftly(softly -> softly.assertThat(failedKeys).containsExactly("a"));
+    assertThat(failedKeys).containsExactly("a");
   }
 
   @Test
-  void closeReportsTheFailuresThatNobodyRetrieved() {
+  void closeReportsTheFailuresThatNobodyDismissed() {
     assertTimeout(CompletableFuture.allOf(flushBatch("a1"), flushBatch("a2").thenRun(() -> {})));
     var joined = flushBatch("a3");
     var handled = flushBatch("a4").thenRun(() -> {}).exceptionally(failure -> null);
     test.simulation.runFor(ofSeconds(1));
     assertThatThrownBy(joined::join).hasCauseInstanceOf(FlushException.class);
+    dismissFailures(flushBatch("a6"));
     writeRows("a5");
 
     assertThat(handled).isCompleted();
     assertThat(listFailedKeys(client.close(ofSeconds(1))))
-        .containsExactlyInAnyOrder("a1", "a2", "a5");
+        .containsExactlyInAnyOrder("a1", "a2", "a3", "a4", "a5");
     assertThat(listFailedKeys(client.close(ofSeconds(1)))).isEmpty();
   }
 
@@ -192,14 +188,14 @@ final class FlushReportTest {
   }
 
   @Test
-  void pipelinedFlushesListFailuresBeyondTheByteLimitOfAWriter() {
+  void pipelinedFlushesListFailuresOfSeveralMebibytes() {
     var flushes = List.of(flushLargeBatch(), flushLargeBatch(), flushLargeBatch());
 
     assertThat(flushes).allSatisfy(flush -> assertThat(listFailedKeys(flush)).hasSize(4));
   }
 
   @Test
-  void flushAfterATimeoutListsFailuresBeyondTheByteLimitOfAWriter() {
+  void flushAfterATimeoutListsFailuresOfSeveralMebibytes() {
     assertTimeout(flushLargeBatch());
     assertTimeout(flushLargeBatch());
 
@@ -207,9 +203,7 @@ final class FlushReportTest {
   }
 
   private CompletableFuture<Void> flushLargeBatch() {
-    for (int index = 0; index < 4; index++) {
-      var unused = client.write(new Put("t", new byte[0]).add("c", new byte[1 << 20]));
-    }
+    writeInvalidRows(4, 1 << 20);
     return client.flush();
   }
 
@@ -235,6 +229,132 @@ final class FlushReportTest {
 
     assertThat(report.getFailureCount()).isEqualTo(12);
     assertThat(report.getFailures()).hasSize(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shortListFailsLaterFlushesUntilDismissedUnlessAListenerHasAllFailures(boolean hasListener) {
+    if (hasListener) {
+      client = test.connect(test.configure().failureListener(failure -> {}));
+    }
+    writeInvalidRows(10, 8 << 20);
+    FlushException report = test.awaitFailure(client.flush(), FlushException.class);
+    var laterFlushes = List.of(flushBatch("b"), callOnNewThread(client::flush));
+    test.simulation.runFor(ofSeconds(1));
+
+    assertThat(report.getFailures()).hasSize(8);
+    assertThat(laterFlushes).allMatch(flush -> flush.isCompletedExceptionally() != hasListener);
+    client.getFailureLog().dismissFailures(report);
+    assertThat(listFailedKeys(client.close(ofSeconds(1)))).isEmpty();
+  }
+
+  @Test
+  void undismissedFailuresAreCountedButShortenNoLaterList() {
+    for (int index = 0; index < 20; index++) {
+      writeInvalidRows(1, 8 << 20);
+      assertThat(listFailedKeys(client.flush())).hasSize(1);
+    }
+
+    FlushException report = test.awaitFailure(client.close(ofSeconds(1)), FlushException.class);
+
+    assertThat(report.getFailureCount()).isEqualTo(20);
+    assertThat(report.getFailures()).hasSize(8);
+  }
+
+  @Test
+  void unlistedFailuresOfManyBatchesAndThreadsAreCountedExactly() {
+    client = test.connect(test.configure().failureListener(failure -> {}));
+    writeInvalidRows(8, 8 << 20);
+    List<CompletableFuture<Void>> flushes = new ArrayList<>(List.of(client.flush()));
+    for (int index = 0; index < 1_500; index++) {
+      flushes.add(flushBatch("", ""));
+      var unused = callOnNewThread(() -> client.write(createIncrement("")));
+    }
+
+    assertThat(flushes.stream().map(flush -> test.awaitFailure(flush, FlushException.class)))
+        .extracting(FlushException::getFailureCount)
+        .startsWith(8L + 1_500)
+        .filteredOn(count -> count == 2)
+        .hasSize(1_500);
+    assertThat(
+            test.awaitFailure(client.close(ofSeconds(1)), FlushException.class).getFailureCount())
+        .isEqualTo(8 + 3 * 1_500);
+  }
+
+  @Test
+  void dismissalOfATimedOutFlushTakesNoLaterFailure() {
+    writeRows("");
+    var timedOut =
+        callOnNewThread(
+            () -> {
+              var flush = client.flush();
+              assertTimeout(flush);
+              return flush;
+            });
+    FlushException report = test.awaitFailure(timedOut, FlushException.class);
+    writeRows("a");
+    test.simulation.runFor(ofSeconds(1));
+
+    client.getFailureLog().dismissFailures(report);
+
+    assertThat(listFailedKeys(callOnNewThread(() -> client.close(ofSeconds(1)))))
+        .containsExactly("a");
+  }
+
+  @Test
+  void flushOfAWriterDoesNotWaitForTheSlowRangeOfAnother() {
+    test.warmUp(client);
+    test.getServer(0).replyDelay = ofSeconds(2);
+    FailureOwner slow = client.getFailureLog().createWriterOwner();
+    FailureOwner fast = client.getFailureLog().createWriterOwner();
+    var slowWrite = writeRow(slow, createIncrement("a"));
+    var fastWrite = writeRow(fast, createIncrement("b"));
+    var slowFlush = client.flush(slow);
+    var fastFlush = client.flush(fast);
+    var unused = writeRow(fast, createIncrement("a"));
+
+    assertThat(test.measureWait(fastFlush)).isLessThan(ofMillis(100));
+    assertThat(fastWrite).isCompleted();
+    assertThat(slowFlush).isNotDone();
+    assertThat(listFailedKeys(slowFlush)).containsExactly("a");
+    assertThat(slowWrite).isDone();
+  }
+
+  @Test
+  void flushOfAWriterWaitsForTheRepetitionThatItDuplicates() {
+    Mutation copy = test.awaitFailure(client.write(createIncrement("a"))).getMutation();
+    test.getServer(0).replyDelay = ofSeconds(2);
+    FailureOwner writer = client.getFailureLog().createWriterOwner();
+    var unusedRepetition = client.write(copy);
+    var unusedDuplicate = writeRow(writer, copy);
+
+    assertThat(listFailedKeys(client.flush(writer))).containsExactly("a");
+  }
+
+  private CompletableFuture<WriteResult> writeRow(FailureOwner owner, Mutation mutation) {
+    return client.addWrite(owner, mutation, /* mayExceedCapacity= */ true, PendingWrite.NO_EXPIRY);
+  }
+
+  private void writeInvalidRows(int rowCount, int valueBytes) {
+    for (int index = 0; index < rowCount; index++) {
+      var unused = client.write(new Put("t", new byte[0]).add("c", new byte[valueBytes]));
+    }
+  }
+
+  private static <T> T callOnNewThread(Supplier<T> call) {
+    return CompletableFuture.supplyAsync(call, task -> new Thread(task).start()).join();
+  }
+
+  private List<String> listAndDismissFailedKeys(CompletableFuture<Void> flush) {
+    List<String> keys = listFailedKeys(flush);
+    if (!keys.isEmpty()) {
+      dismissFailures(flush);
+    }
+    return keys;
+  }
+
+  private void dismissFailures(CompletableFuture<Void> flush) {
+    client.getFailureLog().dismissFailures(test.awaitFailure(flush, FlushException.class));
   }
 
   private static void assertTimeout(CompletableFuture<?> future) {

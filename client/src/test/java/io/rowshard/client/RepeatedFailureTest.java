@@ -12,15 +12,15 @@ import com.google.common.collect.Iterables;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.protocol.client.WriteOutcome;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The effect of repeating a failed increment that one or two flushes have listed. */
+/** The effect of repeating a failed write that one or two flushes have listed. */
 final class RepeatedFailureTest {
   private final ClientSimulation test = new ClientSimulation(1);
   private final ClientCore client = test.connect(test.configure().bufferBytes(1 << 20));
@@ -144,39 +144,40 @@ final class RepeatedFailureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a rebuilt mutation is indistinguishable from a new write",
-      withExceptions = AssertionError.class)
-  void rebuiltMutationForEachListingAppliesOnce() {
+  void rebuiltMutationIsANewWrite() {
     Mutation copy = listFailureTwice();
-    test.await(client.write(new Increment("t", copy.getRowKey()).add("n", 1)));
+    test.await(client.write(copy));
 
-    assertThat(writeAndGetCount(new Increment("t", copy.getRowKey()).add("n", 1))).isOne();
+    assertThat(writeAndGetCount(new Increment("t", copy.getRowKey()).add("n", 1))).isEqualTo(2);
   }
 
   @Test
-  void repeatedPutFollowsTheEarlierWritesOfItsThread() {
-    Mutation copy = listFailureTwice(createPut("a", "second"));
+  void secondRepetitionOfAPutReplacesNoLaterWrite() {
+    Mutation copy = listFailureTwice(createPut("a", "repeated"));
     test.await(writeAndFlushOnOtherThread(copy));
+    test.await(client.write(createPut("a", "later")));
 
-    test.await(client.write(createPut("a", "first")));
-    test.await(client.write(copy));
-
-    assertThat(test.cluster.getCell("t", "a", "c")).isEqualTo(encode("second"));
+    assertThat(test.await(client.write(copy)).isDuplicate()).isTrue();
+    assertThat(test.cluster.getCell("t", "a", "c")).isEqualTo(encode("later"));
   }
 
+  /** Each bit of {@code schedule} chooses the recipient that repeats its next failure. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void repeatedResetAndIncrementLeaveOne(boolean isRowDelete) {
-    Mutation copy = listFailureTwice();
-    Mutation reset =
-        isRowDelete
-            ? new Delete("t", encode("a"))
-            : new Put("t", encode("a")).add("n", new byte[Long.BYTES]);
+  @ValueSource(
+      ints = {
+        0b000111, 0b001011, 0b001101, 0b001110, 0b010011, 0b010101, 0b010110, 0b011001, 0b011010,
+        0b011100
+      })
+  void interleavedRecipientsGetTheResultOfOnePass(int schedule) {
+    List<Mutation> copies =
+        List.of(
+            listFailureTwice(new Increment("t", encode("a")).add("n", 10)),
+            listFailureTwice(new Delete("t", encode("a"))),
+            listFailureTwice());
+    int[] nextIndexes = new int[2];
 
-    for (int i = 0; i < 2; i++) {
-      var unusedReset = client.write(reset);
-      var unusedIncrement = client.write(copy);
+    for (int step = 0; step < 2 * copies.size(); step++) {
+      var unused = client.write(copies.get(nextIndexes[schedule >> step & 1]++));
     }
 
     test.await(client.flush());
@@ -222,18 +223,23 @@ final class RepeatedFailureTest {
         new Put("t", encode("a")).add("today", zero));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a mutation is sent or suppressed as a whole",
-      withExceptions = AssertionError.class)
-  void incrementAfterAResetOfOneOfItsColumnsAppliesToThatColumn() {
+  @ParameterizedTest
+  @MethodSource("listResets")
+  void duplicateDoesNotUndoALaterReset(Mutation reset) {
     Mutation copy = listFailureTwice(createIncrement("a").add("total", 1));
     test.await(client.write(copy));
+    test.await(client.write(reset));
 
-    test.await(client.write(new Put("t", encode("a")).add("n", new byte[Long.BYTES])));
-    test.await(client.write(copy));
+    assertThat(test.await(client.write(copy)).isDuplicate()).isTrue();
+    assertThat(test.getCounter("a")).isZero();
+  }
 
-    assertThat(test.getCounter("a")).isOne();
+  private static List<Mutation> listResets() {
+    byte[] zero = new byte[Long.BYTES];
+    return List.of(
+        new Delete("t", encode("a")),
+        new Put("t", encode("a")).add("n", zero),
+        new Put("t", encode("a")).add("n", zero).add("total", zero));
   }
 
   @Test
@@ -332,7 +338,8 @@ final class RepeatedFailureTest {
     var unused = client.write(mutation);
     var timedOut = client.flush();
     assertThatThrownBy(() -> timedOut.get(1, NANOSECONDS)).isInstanceOf(TimeoutException.class);
-    Mutation copy = getListedMutation(timedOut);
+    Mutation copy =
+        test.awaitFailure(timedOut, FlushException.class).getFailures().get(0).getMutation();
     assertThat(getListedMutation(client.flush())).isSameAs(copy);
     test.getServer(0).refusal = null;
     return copy;
@@ -351,7 +358,9 @@ final class RepeatedFailureTest {
 
   private Mutation getListedMutation(CompletableFuture<Void> flush) {
     FlushException report = test.awaitFailure(flush, FlushException.class);
-    return Iterables.getOnlyElement(report.getFailures()).getMutation();
+    client.getFailureLog().dismissFailures(report);
+    // A duplicate fails with the exception of its repetition.
+    return Iterables.getOnlyElement(Set.copyOf(report.getFailures())).getMutation();
   }
 
   private long writeAndGetCount(Mutation mutation) {

@@ -61,7 +61,11 @@ class RetryTest {
     server.refusal = WriteOutcome.RETRY;
     var earlier = client.write(createIncrement("a"));
     var expiring =
-        client.addWrite(createIncrement("a"), true, client.getNowNanos() + ofSeconds(1).toNanos());
+        client.addWrite(
+            client.getFailureLog().getThreadOwner(),
+            createIncrement("a"),
+            true,
+            client.getNowNanos() + ofSeconds(1).toNanos());
     var later = client.write(createIncrement("a"));
 
     assertThat(test.measureWait(expiring)).isBetween(ofSeconds(1), ofMillis(1_100));

@@ -4,6 +4,7 @@ import static io.rowshard.client.ClientSimulation.createIncrement;
 import static io.rowshard.client.ClientSimulation.createPut;
 import static io.rowshard.client.ClientSimulation.encode;
 import static io.rowshard.client.ClientSimulation.getRangeKey;
+import static io.rowshard.client.RowWriterTest.listFailedMutations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -15,7 +16,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assumptions.assumeThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Futures;
@@ -55,8 +55,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The blocking client on real threads and sockets. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -386,9 +384,6 @@ class RowshardClientTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Failures are reported by thread, and a wait runs other tasks on the same thread",
-      withExceptions = MultipleFailuresError.class)
   void flushInTheCommonPoolThrowsItsFailureAfterAWaitForAnotherFuture() throws Exception {
     assumeThat(new CompletableFuture<Void>().defaultExecutor()).isSameAs(ForkJoinPool.commonPool());
     refuseWrites();
@@ -404,7 +399,7 @@ class RowshardClientTest {
                   })
               .get();
 
-      assertSoftly(softly -> softly.assertThat(failedMutations).containsExactly(mutation));
+      assertThat(failedMutations).containsExactly(mutation);
     }
   }
 
@@ -506,6 +501,7 @@ class RowshardClientTest {
       assertThatThrownBy(flush::join).hasMessageContaining("failure_count=3001");
       assertThat(notifiedCount).hasValue(3_001);
       assertThat(wasDoneEarly).isFalse();
+      assertThat(listFailedMutations(client::close)).hasSize(3_001);
     }
   }
 
@@ -577,16 +573,6 @@ class RowshardClientTest {
 
   private void refuseWrites() throws IOException {
     runtime.call(() -> cluster.servers.get(0).refusal = WriteOutcome.DENIED);
-  }
-
-  private static List<Mutation> listFailedMutations(Runnable flush) {
-    try {
-      flush.run();
-      return List.of();
-    } catch (FlushException e) {
-      assertThat(e.getFailureCount()).isEqualTo(e.getFailures().size());
-      return e.getFailures().stream().map(WriteException::getMutation).toList();
-    }
   }
 
   @Test

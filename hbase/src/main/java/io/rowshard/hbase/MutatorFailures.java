@@ -1,5 +1,6 @@
 package io.rowshard.hbase;
 
+import io.rowshard.runtime.TaskNesting;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives each failure of one mutator to its listener, once. If the listener throws, as the default
  * one does, the failure is also thrown to the thread that wrote the row, whose flush would
- * otherwise return normally. Thread-safe.
+ * otherwise return normally. A task that ran inside a wait of that thread counts as another thread.
+ * Thread-safe.
  */
 final class MutatorFailures {
   private record Failure(Mutation mutation, IOException cause, Thread writer) {}
+
+  /** Its writer gets this failure in a call that is nested in fewer than {@code depth} tasks. */
+  private record ThrownFailure(Mutation mutation, IOException cause, int depth) {}
 
   private static final String FLINK_SINK_PACKAGE = "org.apache.flink.connector.hbase.sink";
 
@@ -27,7 +32,7 @@ final class MutatorFailures {
   private final BlockingQueue<Failure> unreported = new LinkedBlockingQueue<>();
 
   // Guarded by this. The keys are weak, so a thread's entry ends with the thread.
-  private final Map<Thread, BatchFailures> thrownToOthersByWriter = new WeakHashMap<>();
+  private final Map<Thread, List<ThrownFailure>> thrownToOthersByWriter = new WeakHashMap<>();
 
   private volatile @Nullable IOException firstFlinkReport;
 
@@ -45,9 +50,24 @@ final class MutatorFailures {
     if (!unreported.isEmpty()) {
       notifyListener(mutator);
     }
-    BatchFailures thrownToOthers = thrownToOthersByWriter.remove(Thread.currentThread());
-    if (thrownToOthers != null) {
-      throw thrownToOthers.toException();
+    List<ThrownFailure> thrownToOthers = thrownToOthersByWriter.get(Thread.currentThread());
+    if (thrownToOthers == null) {
+      return;
+    }
+    int depth = TaskNesting.countNestedTasks();
+    BatchFailures report = new BatchFailures();
+    for (int i = 0; i < thrownToOthers.size(); i++) {
+      ThrownFailure failure = thrownToOthers.get(i);
+      if (depth < failure.depth()) {
+        report.add(failure.mutation(), failure.cause());
+        thrownToOthers.set(i, new ThrownFailure(failure.mutation(), failure.cause(), depth));
+      }
+    }
+    if (depth == 0) {
+      thrownToOthersByWriter.remove(Thread.currentThread());
+    }
+    if (!report.isEmpty()) {
+      throw report.toException();
     }
   }
 
@@ -68,11 +88,15 @@ final class MutatorFailures {
     try {
       listener.onException(report.toException(), mutator);
     } catch (RetriesExhaustedWithDetailsException | RuntimeException e) {
+      int ownDepth = TaskNesting.countNestedTasks();
       for (Failure failure : failures) {
-        if (!failure.writer().equals(Thread.currentThread())) {
+        int depth = failure.writer().equals(Thread.currentThread()) ? ownDepth : Integer.MAX_VALUE;
+        if (depth > 0) {
           thrownToOthersByWriter
-              .computeIfAbsent(failure.writer(), writer -> new BatchFailures())
-              .add(failure.mutation(), createRepeatedCause(failure.cause()));
+              .computeIfAbsent(failure.writer(), writer -> new ArrayList<>())
+              .add(
+                  new ThrownFailure(
+                      failure.mutation(), createRepeatedCause(failure.cause()), depth));
         }
       }
       throw e;

@@ -2,6 +2,8 @@ package io.rowshard.hbase;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.rowshard.client.FlushException;
+import io.rowshard.client.RowWriter;
 import io.rowshard.client.WriteResult;
 import io.rowshard.runtime.FutureWaits;
 import java.io.IOException;
@@ -35,6 +37,9 @@ final class RowshardBufferedMutator implements BufferedMutator {
   private final MutatorFailures failures;
   private final JobWrites jobWrites;
 
+  /** Never closed, because a retry or a concurrent {@code mutate} may follow {@link #close}. */
+  private final RowWriter writer;
+
   /** Each completes after its write's failure, if any, is in {@link #failures}. */
   private final Set<CompletableFuture<?>> pendingWrites = ConcurrentHashMap.newKeySet();
 
@@ -49,6 +54,7 @@ final class RowshardBufferedMutator implements BufferedMutator {
     this.lingerMillis = lingerMillis;
     this.closeListener = closeListener;
     failures = new MutatorFailures(parameters.getListener());
+    writer = context.session().client().createWriter();
     jobWrites = JobWrites.createForJob(getConfiguration());
     Unsupported.rejectIf(
         parameters.getOperationTimeout() > 0
@@ -203,25 +209,33 @@ final class RowshardBufferedMutator implements BufferedMutator {
 
   private CompletableFuture<WriteResult> bufferAttempt(
       io.rowshard.client.Mutation attempt, boolean isRetry) {
-    CompletableFuture<WriteResult> result = context.session().client().write(attempt);
+    CompletableFuture<WriteResult> result = writer.write(attempt);
     if (isRetry) {
       endLinger(); // A flush may already be waiting for it.
     }
     return result;
   }
 
+  /** Also releases the failures that the writer retains, since each write's future reports them. */
   private void endLinger() {
-    // The result also covers other mutators' writes, so it is not used.
-    var unused = context.session().client().flushAsync();
+    var unused =
+        writer
+            .flushAsync()
+            .whenComplete(
+                (value, failure) -> {
+                  if (failure instanceof FlushException report) {
+                    writer.dismissFailures(report);
+                  }
+                });
   }
 
   @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
   private void trackWrite(Mutation mutation, CompletableFuture<?> write) {
-    Thread writer = Thread.currentThread();
+    Thread writingThread = Thread.currentThread();
     CompletableFuture<?> recorded =
         write.exceptionally(
             failure -> {
-              failures.addFailure(mutation, failure, writer);
+              failures.addFailure(mutation, failure, writingThread);
               return null;
             });
     pendingWrites.add(recorded);

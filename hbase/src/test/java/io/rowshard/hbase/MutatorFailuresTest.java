@@ -1,12 +1,15 @@
 package io.rowshard.hbase;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteStatus;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinTask;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
@@ -43,6 +46,21 @@ final class MutatorFailuresTest {
     assertThat(writerReport.getCause(0))
         .isInstanceOf(DoNotRetryIOException.class)
         .hasMessageContaining("already reported to thread=");
+  }
+
+  @Test
+  void failureThatANestedTaskTookIsAlsoThrownToTheOuterOne() {
+    Increment increment = new Increment(KEY);
+    failures.addFailure(increment, new IOException("scripted failure"), Thread.currentThread());
+
+    assertThat(ForkJoinTask.adapt(this::catchReport).invoke().getRow(0)).isSameAs(increment);
+    assertThat(ForkJoinTask.adapt(this::catchReportIfAny).invoke()).isNull();
+    assertThat(catchReport().getCause(0)).isInstanceOf(DoNotRetryIOException.class);
+    assertThat(catchReportIfAny()).isNull();
+  }
+
+  private Throwable catchReportIfAny() {
+    return catchThrowable(() -> failures.reportFailures(null));
   }
 
   private RetriesExhaustedWithDetailsException catchReport() {

@@ -43,7 +43,7 @@ public final class CallbackDispatcher {
   private final EventLoop loop;
   private final Executor workers;
   private final Runnable publishTask = this::publishBatch;
-  private final Runnable workerTask = this::deliverAll;
+  private final Runnable workerTask = () -> deliverAll(/* isWorkerThread= */ true);
   private final Consumer<Thread> workerRegistration = this::registerWorker;
 
   // Guarded by this.
@@ -141,7 +141,7 @@ public final class CallbackDispatcher {
       try {
         workers.execute(workerTask);
       } catch (RejectedExecutionException e) {
-        deliverAll(); // The client's resources are closed.
+        deliverAll(/* isWorkerThread= */ false); // The client's resources are closed.
       } catch (OutOfMemoryError e) {
         synchronized (this) {
           isWorkerStarting = false;
@@ -279,7 +279,7 @@ public final class CallbackDispatcher {
     return takenCount;
   }
 
-  private void deliverAll() {
+  private void deliverAll(boolean isWorkerThread) {
     Thread thread = Thread.currentThread();
     AllocationRetrier.runWithRetries(workerRegistration, thread);
     Completion<?> predecessor;
@@ -296,6 +296,10 @@ public final class CallbackDispatcher {
     }
     for (Completion<?> completion; (completion = takeNext(thread)) != null; ) {
       AllocationRetrier.runWithRetries(DELIVERY, completion);
+      if (isWorkerThread) {
+        Thread
+            .interrupted(); // A callback's interrupt status must not fail a later callback's wait.
+      }
     }
   }
 

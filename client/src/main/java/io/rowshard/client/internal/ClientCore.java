@@ -17,6 +17,7 @@ import io.rowshard.client.RowshardException;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
+import io.rowshard.client.internal.FailureOwner.Batch;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.read.PageRequest;
@@ -125,7 +126,7 @@ public final class ClientCore {
    * #whenWritable} before it writes again.
    */
   public CompletableFuture<WriteResult> write(Mutation mutation) {
-    return addWrite(mutation, true, PendingWrite.NO_EXPIRY);
+    return addWrite(failureLog.getThreadOwner(), mutation, true, PendingWrite.NO_EXPIRY);
   }
 
   /** Returns the monotonic time of the loop. */
@@ -135,7 +136,7 @@ public final class ClientCore {
 
   /** Accepts {@code mutation}, or fails it as not applied if the buffer is full. */
   public CompletableFuture<WriteResult> tryWrite(Mutation mutation) {
-    return addWrite(mutation, false, PendingWrite.NO_EXPIRY);
+    return addWrite(failureLog.getThreadOwner(), mutation, false, PendingWrite.NO_EXPIRY);
   }
 
   /** Returns a future that completes, on the loop, when the buffer is within its capacity. */
@@ -153,38 +154,37 @@ public final class ClientCore {
    * the calling thread.
    */
   public CompletableFuture<Void> flush() {
-    return failureLog.reportAfter(flushWithoutReport(), /* isClose= */ false);
+    return flush(failureLog.getThreadOwner());
   }
 
-  /**
-   * Like {@link #flush}, but leaves the failures to {@link #whenFailuresRecorded} and {@link
-   * #throwFailures}.
-   */
-  public CompletableFuture<Void> flushWithoutReport() {
+  /** Like {@link #flush()}, for {@code owner}. A writer's flush waits only for its own writes. */
+  public CompletableFuture<Void> flush(FailureOwner owner) {
+    return reportAfter(owner, Flush.Kind.ASYNCHRONOUS, () -> flushWithoutReport(owner));
+  }
+
+  /** Like {@link #flush(FailureOwner)}, but leaves the failures to a {@link Flush}. */
+  public CompletableFuture<Void> flushWithoutReport(FailureOwner owner) {
     synchronized (operations) {
+      long sequence = pipeline.getBuffer().getLastSequence();
       // Closing flushes too, and covers every write that was accepted.
-      return closeRequest != null ? closed : operations.submitFlush(this::startFlush, dispatcher);
+      return closeRequest != null
+          ? closed
+          : operations.submitFlush(() -> startFlush(owner, sequence), dispatcher);
     }
   }
 
-  /** Returns a future that completes once the failure listener has seen the failures so far. */
-  public CompletableFuture<Void> whenFailuresRecorded() {
-    return failureLog.prepareListenerWait().get();
+  public FailureLog getFailureLog() {
+    return failureLog;
   }
 
-  /** Throws the failures that a flush of the calling thread must report, if there are any. */
-  public void throwFailures() {
-    throwReport(failureLog.takeReport(/* isClose= */ false));
-  }
-
-  /** Like {@link #throwFailures}, but adds those of this thread's flushes that nobody retrieved. */
-  public void throwCloseFailures() {
-    throwReport(failureLog.takeReport(/* isClose= */ true));
-  }
-
-  private static void throwReport(@Nullable FlushException report) {
-    if (report != null) {
-      throw report;
+  private CompletableFuture<Void> reportAfter(
+      FailureOwner owner, Flush.Kind kind, Supplier<CompletableFuture<Void>> outcomes) {
+    Flush flush = failureLog.startFlush(owner, kind);
+    try {
+      return new AsyncFlush(flush, failureLog, dispatcher).reportAfter(outcomes.get());
+    } catch (RuntimeException | Error e) {
+      flush.cancel();
+      throw e;
     }
   }
 
@@ -272,10 +272,11 @@ public final class ClientCore {
 
   /**
    * Refuses new work, waits up to {@code timeout} for pending writes, fails the rest and closes the
-   * connections. The future reports failed writes like that of {@link #flush}.
+   * connections. The future reports the unacknowledged failures of all threads.
    */
   public CompletableFuture<Void> close(Duration timeout) {
-    return failureLog.reportAfter(closeWithoutReport(timeout), /* isClose= */ true);
+    return reportAfter(
+        failureLog.getThreadOwner(), Flush.Kind.CLOSE, () -> closeWithoutReport(timeout));
   }
 
   /** Like {@link #close}, but leaves the failures as {@link #flushWithoutReport} does. */
@@ -308,6 +309,8 @@ public final class ClientCore {
             () -> stop(request.timeout()));
     closeTimer = timer;
     pipeline.flush(
+        pipeline.getBuffer().getLastSequence(),
+        null,
         () -> {
           if (!isStopped) {
             timer.cancel();
@@ -334,18 +337,24 @@ public final class ClientCore {
    * write also times out when {@link #getNowNanos} reaches {@code expiryNanos}.
    */
   public CompletableFuture<WriteResult> addWrite(
-      Mutation mutation, boolean mayExceedCapacity, long expiryNanos) {
+      FailureOwner owner, Mutation mutation, boolean mayExceedCapacity, long expiryNanos) {
+    requireNonNull(mutation, "mutation");
+    Batch batch = owner.getOpenBatch();
+    if (owner.isClosed) {
+      return deduplicator.refuseWrite(
+          mutation, batch, ErrorCode.CLIENT_CLOSED, "the writer is closed");
+    }
     PendingWrite write;
     try {
-      write = MutationEncoder.encode(requireNonNull(mutation, "mutation"));
+      write = MutationEncoder.encode(mutation);
     } catch (IllegalArgumentException e) {
       return deduplicator.refuseWrite(
-          WriteDeduplicator.createRefusal(
-              mutation, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+          mutation, batch, ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
     write.callerExpiryNanos = expiryNanos;
-    write.batch = failureLog.getOpenBatch();
-    return deduplicator.submitWrite(write, mutation, mayExceedCapacity);
+    write.batch = batch;
+    write.writerQueue = owner.pendingWrites;
+    return deduplicator.submitWrite(write, batch, mutation, mayExceedCapacity);
   }
 
   private CompletableFuture<WriteStatus> startResolve(
@@ -361,9 +370,9 @@ public final class ClientCore {
             });
   }
 
-  private CompletableFuture<Void> startFlush() {
+  private CompletableFuture<Void> startFlush(FailureOwner owner, long sequence) {
     CompletableFuture<Void> flushed = new CompletableFuture<>();
-    pipeline.flush(() -> flushed.complete(null));
+    pipeline.flush(sequence, owner.pendingWrites, () -> flushed.complete(null));
     return flushed;
   }
 

@@ -1,56 +1,72 @@
 package io.rowshard.client.internal;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.client.FlushException;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteStatus;
-import io.rowshard.client.internal.FlushReports.Batch;
-import io.rowshard.client.internal.FlushReports.Writer;
+import io.rowshard.client.internal.FailureOwner.Batch;
+import io.rowshard.client.internal.write.WriterQueue;
+import io.rowshard.runtime.TaskNesting;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reports failed writes: each to the failure listener, to the flush that follows the write on its
- * thread, and to the first flush of another thread if that is earlier. Thread-safe.
+ * The failed writes of one client. Gives each to the failure listener, and to the {@link
+ * FailureStore} of its {@link FailureOwner}. Thread-safe.
  */
 public final class FailureLog {
-  private static final CompletableFuture<Void> NONE_PENDING =
-      CompletableFuture.completedFuture(null);
-
   /**
    * A listener may run within a write of the application or of another listener call. It is a
-   * separate writer, so that its flush does not end the caller's batch.
+   * separate owner, so that its flush does not end the caller's batch.
    */
-  private static final class ThreadState {
-    private final List<Writer> writersByDepth = new ArrayList<>();
+  private final class ThreadState {
+    private final WeakReference<Thread> thread = new WeakReference<>(Thread.currentThread());
+    private final List<FailureOwner> ownersByListenerDepth = new ArrayList<>();
     int listenerDepth;
 
-    Writer getWriter() {
-      while (writersByDepth.size() <= listenerDepth) {
-        writersByDepth.add(new Writer());
+    FailureOwner getOwner() {
+      while (ownersByListenerDepth.size() <= listenerDepth) {
+        ownersByListenerDepth.add(new FailureOwner(threadStore, null, this::isAlive));
       }
-      return writersByDepth.get(listenerDepth);
+      return ownersByListenerDepth.get(listenerDepth);
+    }
+
+    private boolean isAlive() {
+      Thread referent = thread.get();
+      return referent != null && referent.isAlive();
     }
   }
 
+  private static final CompletableFuture<Void> NONE_PENDING =
+      CompletableFuture.completedFuture(null);
   private static final Logger LOG = LoggerFactory.getLogger(FailureLog.class);
   private static final Consumer<Throwable> LISTENER_ERROR_LOGGER = FailureLog::logListenerError;
 
   private final MetricCounters counters;
   private final CallbackDispatcher dispatcher;
   private final @Nullable Consumer<WriteException> listener;
+  private final Consumer<Integer> listenerDepthChange =
+      delta -> getThreadState().listenerDepth += delta;
 
-  final FlushReports reports = new FlushReports();
+  /** A writer without a retained failure is not referenced, so it needs no close. */
+  private final Set<FailureStore> nonEmptyStores =
+      Collections.synchronizedSet(new LinkedHashSet<>());
+
+  private final FailureStore threadStore;
 
   /** The keys are weak, so a thread's entry ends with the thread. Guarded by this. */
   private final Map<Thread, ThreadState> statesByThread = new WeakHashMap<>();
@@ -61,7 +77,7 @@ public final class FailureLog {
       ThreadLocal.withInitial(() -> new WeakReference<>(registerThread()));
 
   /** Written only on the loop. */
-  private volatile CompletableFuture<Void> allRecorded = NONE_PENDING;
+  private volatile CompletableFuture<Void> allNotified = NONE_PENDING;
 
   public FailureLog(
       MetricCounters counters,
@@ -70,76 +86,97 @@ public final class FailureLog {
     this.counters = counters;
     this.dispatcher = dispatcher;
     this.listener = listener;
+    threadStore = new FailureStore(nonEmptyStores, listener != null);
   }
 
-  /** Returns the batch of a write that the calling thread makes now. */
-  public Batch getOpenBatch() {
-    return getThreadState().getWriter().openBatch;
+  /** Returns the owner of the writes that the calling thread makes on the client itself. */
+  public FailureOwner getThreadOwner() {
+    return getThreadState().getOwner();
+  }
+
+  /** Returns the owner of a new {@code RowWriter}. */
+  public FailureOwner createWriterOwner() {
+    return new FailureOwner(
+        new FailureStore(nonEmptyStores, listener != null), new WriterQueue(), () -> true);
   }
 
   /**
-   * Adds the failure of a write of {@code batch}. Must be called on the loop. If this throws,
-   * nothing was added.
+   * Counts {@code failure} and queues its listener call. Must be called on the loop, before {@link
+   * #retainFailure}. If this throws, it had no effect.
    */
-  public void add(WriteException failure, Batch batch) {
-    if (listener == null) {
-      reports.addAndShare(failure, batch);
-    } else {
+  public void announceFailure(WriteException failure) {
+    if (listener != null) {
       Completion<Void> notification = new Completion<>();
-      CompletableFuture<Void> recorded =
-          CompletableFuture.allOf(
-              allRecorded, notification.thenRun(prepareNotification(failure, batch)));
+      CompletableFuture<Void> notified =
+          CompletableFuture.allOf(allNotified, notification.thenRun(() -> notifyListener(failure)));
       dispatcher.dispatchNotification(notification);
-      allRecorded = recorded;
-      // Before the listener runs, because a flush in a listener does not wait for it.
-      reports.addToBatch(failure, batch);
+      allNotified = notified;
     }
     countFailure(failure);
+  }
+
+  /** Retains the failure of a write of {@code batch}. If this throws, it had no effect. */
+  public static void retainFailure(WriteException failure, Batch batch) {
+    batch.owner().store.addFailure(failure, batch);
   }
 
   /** Adds the failure of a write that never reached the loop, which may have stopped already. */
-  void addOnCallingThread(WriteException failure) {
-    Batch batch = getOpenBatch();
-    Runnable notification = prepareNotification(failure, batch);
-    reports.addToBatch(failure, batch);
+  void addOnCallingThread(WriteException failure, Batch batch) {
+    retainFailure(failure, batch);
     countFailure(failure);
-    notification.run();
+    notifyListener(failure);
+  }
+
+  /** Returns a future that completes once the listener has returned for the failures so far. */
+  public CompletableFuture<Void> whenListenerNotified() {
+    return getThreadState().listenerDepth > 0 ? NONE_PENDING : allNotified;
+  }
+
+  /** Like {@link #whenListenerNotified()}, for the caller of {@code flush}. */
+  CompletableFuture<Void> whenListenerNotified(Flush flush) {
+    return flush.isInListener ? NONE_PENDING : allNotified;
+  }
+
+  /** Ends the open batch of {@code owner}, and returns the flush that reports it. */
+  public Flush startFlush(FailureOwner owner, Flush.Kind kind) {
+    int listenerDepth = getThreadState().listenerDepth;
+    // A thread is shared with nested tasks, and a writer possibly with the listener.
+    int depth = owner.store == threadStore ? TaskNesting.countNestedTasks() : listenerDepth;
+    return owner.store.startFlush(owner, kind, depth, listenerDepth > 0);
   }
 
   /**
-   * Returns a source of futures that complete once the listener has returned for the failures so
-   * far. A listener that flushes would wait for itself, so it waits for none.
+   * Starts the flushes of a client's close, all of whose writes have their outcomes. They take no
+   * failure from a writer, whose own flush must not succeed because another thread has closed.
    */
-  Supplier<CompletableFuture<Void>> prepareListenerWait() {
-    return getThreadState().listenerDepth > 0 ? () -> NONE_PENDING : () -> allRecorded;
-  }
-
-  /** Ends the calling thread's batch, and reports its failures after {@code outcomes}. */
-  CompletableFuture<Void> reportAfter(CompletableFuture<Void> outcomes, boolean isClose) {
-    Batch batch = endBatch();
-    try {
-      return new FlushFuture(this, dispatcher, batch, isClose).completeAfter(outcomes);
-    } catch (OutOfMemoryError e) {
-      reports.abandonReport(batch);
-      throw e;
+  public List<Flush> startCloseFlushes() {
+    List<Flush> flushes = new ArrayList<>(List.of(startFlush(getThreadOwner(), Flush.Kind.CLOSE)));
+    for (FailureStore store : nonEmptyStores.toArray(new FailureStore[0])) {
+      if (store != threadStore) {
+        flushes.add(startFlush(new FailureOwner(store, null, () -> false), Flush.Kind.CLOSE));
+      }
     }
+    return flushes;
   }
 
-  /** Ends the calling thread's batch, whose writes have their outcomes, and returns its report. */
-  @Nullable FlushException takeReport(boolean isClose) {
-    Batch batch = endBatch();
-    try {
-      reports.markRetrieved(batch);
-      return reports.takeReport(batch, isClose);
-    } catch (OutOfMemoryError e) {
-      reports.abandonReport(batch);
-      throw e;
+  /** Dismisses {@code report}, which must be from a flush of this client or of its writers. */
+  public void dismissFailures(FlushException report) {
+    dismissFailures(report, threadStore::hasSameClient);
+  }
+
+  /** Dismisses {@code report}, which must be from a flush of the writer {@code owner}. */
+  public static void dismissFailures(FlushException report, FailureOwner owner) {
+    dismissFailures(report, owner.store::equals);
+  }
+
+  private static void dismissFailures(FlushException report, Predicate<FailureStore> isOwnStore) {
+    if (report.getSource() instanceof Flush flush) { // A client's close leaves nothing to dismiss.
+      checkArgument(
+          isOwnStore.test(flush.getStore()),
+          "dismissFailures needs the writer or client whose flush reported %s",
+          report.getMessage());
+      flush.getStore().acknowledgeReport(flush, /* isDismissal= */ true);
     }
-  }
-
-  /** Bypasses {@link #threadState}, because an access of the map removes terminated threads. */
-  private Batch endBatch() {
-    return reports.endBatch(registerThread().getWriter());
   }
 
   private ThreadState getThreadState() {
@@ -155,26 +192,17 @@ public final class FailureLog {
     (isUnknown ? counters.unknownRowCount : counters.notAppliedRowCount).incrementAndGet();
   }
 
-  /** The listener runs first, so no other writer's flush throws a failure that it has not seen. */
-  private Runnable prepareNotification(WriteException failure, Batch batch) {
-    Consumer<Integer> depthChange = delta -> getThreadState().listenerDepth += delta;
-    Consumer<WriteException> sharing = shared -> reports.shareFailure(shared, batch);
-    return () -> {
-      AllocationRetrier.runWithRetries(depthChange, 1);
-      notifyListener(failure);
-      AllocationRetrier.runWithRetries(depthChange, -1);
-      AllocationRetrier.runWithRetries(sharing, failure);
-    };
-  }
-
   private void notifyListener(WriteException failure) {
+    if (listener == null) {
+      return;
+    }
+    AllocationRetrier.runWithRetries(listenerDepthChange, 1);
     try {
-      if (listener != null) {
-        listener.accept(failure);
-      }
+      listener.accept(failure);
     } catch (RuntimeException | Error e) {
       AllocationRetrier.runWithRetries(LISTENER_ERROR_LOGGER, e);
     }
+    AllocationRetrier.runWithRetries(listenerDepthChange, -1);
   }
 
   private static void logListenerError(Throwable error) {

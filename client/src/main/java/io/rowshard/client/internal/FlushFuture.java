@@ -1,67 +1,106 @@
 package io.rowshard.client.internal;
 
 import io.rowshard.client.FlushException;
-import io.rowshard.client.internal.FlushReports.Batch;
+import io.rowshard.client.RowshardException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** The result of an asynchronous flush. */
-final class FlushFuture extends FlushStage<Void> {
-  private final boolean isClose;
-  private final Supplier<CompletableFuture<Void>> listenerWait;
+/**
+ * The future of an asynchronous flush, or a stage derived from it. A cancellation, timeout or
+ * interrupt leaves the failures to the next flush, so that a caller may simply flush again.
+ */
+final class FlushFuture<T> extends CompletableFuture<T> {
+  private final Flush flush;
+  private final CallbackDispatcher dispatcher;
 
-  // Created in advance, so that no stage of this future is lost while the heap is full.
-  private final Consumer<CompletableFuture<Void>> listenerStage = this::awaitListener;
-  private final Consumer<FlushFuture> reportStage = FlushFuture::completeWithReport;
-  private final Consumer<Completion<?>> dispatchStage;
-
-  private boolean isReportTaken;
-  private @Nullable FlushException takenReport;
-
-  FlushFuture(FailureLog failureLog, CallbackDispatcher dispatcher, Batch batch, boolean isClose) {
-    super(failureLog.reports, dispatcher, batch);
-    this.isClose = isClose;
-    listenerWait = failureLog.prepareListenerWait();
-    dispatchStage = dispatcher::dispatchFromAnyThread;
+  FlushFuture(Flush flush, CallbackDispatcher dispatcher) {
+    this.flush = flush;
+    this.dispatcher = dispatcher;
   }
 
-  /** Completes this future after {@code outcomes}, and after the failure listener's calls. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to this future.
-  FlushFuture completeAfter(CompletableFuture<Void> outcomes) {
-    outcomes.whenComplete(
-        (unused, failure) -> AllocationRetrier.runWithRetries(listenerStage, outcomes));
-    return this;
+  /** Completes this future with the result of the flush. */
+  void deliverReport(@Nullable FlushException report) {
+    if (report == null) {
+      super.complete(null);
+    } else {
+      super.completeExceptionally(report);
+    }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome is passed to this future.
-  private void awaitListener(CompletableFuture<Void> outcomes) {
+  @Override
+  public <U> CompletableFuture<U> newIncompleteFuture() {
+    return new FlushFuture<>(flush, dispatcher);
+  }
+
+  @Override
+  public boolean cancel(boolean mayInterruptIfRunning) {
+    abandonIfPending();
+    return super.cancel(mayInterruptIfRunning);
+  }
+
+  @Override
+  public boolean complete(@Nullable T value) {
+    abandonIfPending();
+    return super.complete(value);
+  }
+
+  @Override
+  public boolean completeExceptionally(@Nullable Throwable failure) {
+    abandonIfPending();
+    return super.completeExceptionally(failure);
+  }
+
+  @Override
+  public T get() throws InterruptedException, ExecutionException {
+    checkCanWait();
     try {
-      outcomes.join();
-    } catch (CompletionException e) {
-      completeExceptionally(e.getCause());
-      return;
+      return super.get();
+    } catch (InterruptedException e) {
+      abandonFlush();
+      throw e;
     }
-    CompletableFuture<Void> recorded = listenerWait.get();
-    if (recorded.isDone()) {
-      completeWithReport();
-      return;
-    }
-    // Other flushes also depend on recorded, so its dependents must not run users' callbacks.
-    Completion<Void> reportTrigger = new Completion<>(/* isBarrier= */ true);
-    reportTrigger.thenRun(() -> AllocationRetrier.runWithRetries(reportStage, this));
-    recorded.thenRun(() -> AllocationRetrier.runWithRetries(dispatchStage, reportTrigger));
   }
 
-  /** Completes this future with the failures that a flush of its batch must throw, if any. */
-  private void completeWithReport() {
-    // An earlier attempt to complete this future may have taken the report already.
-    if (!isReportTaken) {
-      takenReport = reports.takeReport(batch, isClose);
-      isReportTaken = true;
+  @Override
+  public T get(long timeout, TimeUnit unit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    try {
+      return super.get(timeout, unit);
+    } catch (InterruptedException | TimeoutException e) {
+      abandonFlush();
+      throw e;
     }
-    deliverReport(takenReport);
+  }
+
+  @Override
+  public T join() {
+    checkCanWait();
+    return super.join();
+  }
+
+  /** Throws where a blocking flush would. */
+  private void checkCanWait() {
+    if (!isDone()) {
+      try {
+        dispatcher.checkCanAwaitCompletion();
+      } catch (RowshardException e) {
+        abandonFlush();
+        throw e;
+      }
+    }
+  }
+
+  /** Precedes the completion, so that a flush in a dependent stage finds the failures. */
+  private void abandonIfPending() {
+    if (!isDone()) {
+      abandonFlush();
+    }
+  }
+
+  private void abandonFlush() {
+    flush.getStore().abandonFlush(flush, /* needsReport= */ true);
   }
 }

@@ -370,7 +370,7 @@ class ClientApiTest {
     FlushException second = catchThrowableOfType(FlushException.class, failing::close);
 
     assertThat(first.getFailureCount()).isEqualTo(5_000);
-    assertThat(first.getFailures()).isNotEmpty().hasSizeLessThan(5_000);
+    assertThat(first.getFailures()).hasSize(5_000);
     assertThat(second.getFailureCount()).isEqualTo(1);
     assertThat(awaitFailure(failing.write(new Put(table, KEY).add("c", KEY))).getCode())
         .isEqualTo(ErrorCode.CLIENT_CLOSED);

@@ -12,7 +12,6 @@ import io.rowshard.client.RowMutations;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two recipients of the same failures each repeat all of them, and some reset a counter. */
 @ForEachSeed
@@ -46,17 +45,24 @@ final class RepeatedResetScenarioTest {
   }
 
   @Test
-  void incrementFollowsTheEndOfAnEarlierPeriod() {
+  void failuresApplyOnceInTheOrderOfTheirFirstRepetitions() {
     List<Mutation> copies = failAndCreateTable(periodEnd, increment);
-    scenario.save(copies.get(1));
+    assertThat(scenario.save(copies.get(1)).getLong("cents")).isEqualTo(500);
 
-    assertThat(writeTwice(copies).getLong("cents")).isEqualTo(500);
+    Row row = writeTwice(copies);
+
+    assertThat(row.getLong("cents")).isZero();
+    assertThat(row.getLong("period")).isOne();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a put is sent each time, but a mutation that also increments only once",
-      withExceptions = AssertionError.class)
+  void incrementFollowsTheEndOfAnEarlierPeriod() {
+    Row row = writeTwice(failAndCreateTable(periodEnd, increment));
+
+    assertThat(row.getLong("cents")).isEqualTo(500);
+  }
+
+  @Test
   void putDoesNotFollowTheEndOfItsPeriod() {
     Row row = writeTwice(failAndCreateTable(createReset(7), periodEnd));
 
@@ -64,9 +70,6 @@ final class RepeatedResetScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new reset is indistinguishable from a rebuilt earlier one",
-      withExceptions = AssertionError.class)
   void incrementDoesNotFollowANewReset() {
     Mutation copy = failAndCreateTable(increment).get(0);
     scenario.save(copy);

@@ -146,6 +146,7 @@ final class AcknowledgementSender {
       AcknowledgeRequest.Builder request = createRequest(highestSequence);
       ledger.addFlush(
           highestSequence,
+          /* writer= */ null,
           () ->
               sendRequest(
                   server, request.addAllUnknownSequences(ledger.listUnknownSequences()).build()));

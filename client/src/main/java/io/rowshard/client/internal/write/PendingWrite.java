@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.Completion;
-import io.rowshard.client.internal.FlushReports.Batch;
+import io.rowshard.client.internal.FailureOwner.Batch;
 import io.rowshard.client.internal.WriteDeduplicator.Repetition;
 import io.rowshard.client.internal.read.RowDecoder;
 import io.rowshard.client.internal.routing.TableRoutes;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One sequenced operation from its encoding to its outcome. It is also the future that the user
- * holds and a node of two lists, so a write allocates little besides its encoding.
+ * holds and a node of three lists, so a write allocates little besides its encoding.
  */
 public final class PendingWrite extends Completion<WriteResult> {
   /** The {@link #callerExpiryNanos} of a write that only the delivery timeout bounds. */
@@ -44,8 +44,11 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Set if this writes a failure's mutation. Null once finished. */
   public @Nullable Repetition repetition;
 
-  /** The position in the client's calls. A write of a failure's mutation keeps the original's. */
-  public long callIndex;
+  /** Set if a {@code RowWriter} made this write. Null once finished. */
+  public @Nullable WriterQueue writerQueue;
+
+  /** Whether the failure is counted, and its listener call is queued. */
+  boolean isFailureAnnounced;
 
   long sequence;
   long enqueueNanos;
@@ -81,6 +84,11 @@ public final class PendingWrite extends Completion<WriteResult> {
   @Nullable PendingWrite nextInRange;
   @Nullable RangeQueue queue;
 
+  /** Neighbors in {@link #writerQueue}. */
+  @Nullable PendingWrite previousInWriter;
+
+  @Nullable PendingWrite nextInWriter;
+
   /** See {@link Mutation#getIdentity}. Null once finished. */
   private @Nullable Object mutationIdentity;
 
@@ -109,11 +117,6 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Returns a copy of the mutation as it was written. The user may have reused its arrays. */
   Mutation getMutation() {
     return compoundMutation != null ? compoundMutation : RowDecoder.decodeMutation(table, encoding);
-  }
-
-  /** Returns the position in the client's write order, once the write is buffered. */
-  public long getSequence() {
-    return sequence;
   }
 
   public boolean isReadModifyWrite() {
@@ -170,6 +173,7 @@ public final class PendingWrite extends Completion<WriteResult> {
     mutationIdentity = null;
     compoundMutation = null;
     batch = null;
+    writerQueue = null;
     repetition = null;
     encoding = RELEASED;
   }

@@ -158,7 +158,7 @@ public final class WriteBuffer {
     context.loop().execute(stepTask);
   }
 
-  synchronized long getLastSequence() {
+  public synchronized long getLastSequence() {
     return lastSequence;
   }
 

@@ -32,14 +32,22 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 final class WriteLedger {
-  private record Flush(long sequence, Runnable listener) {}
+  /**
+   * Runs {@code listener} when no write up to {@code sequence}, of {@code writer} if set, is
+   * pending.
+   */
+  record FlushWait(long sequence, @Nullable WriterQueue writer, Runnable listener) {}
 
   private final ClientContext context;
   private final CallbackDispatcher dispatcher;
   private final FailureLog failureLog;
   private final ClusterClock clock;
 
-  private ArrayDeque<Flush> flushes = new ArrayDeque<>(1);
+  /** The flushes whose writes may still be in the buffer. */
+  private ArrayDeque<FlushWait> newFlushes = new ArrayDeque<>(1);
+
+  /** The flushes that wait for all writes. */
+  private ArrayDeque<FlushWait> flushes = new ArrayDeque<>(1);
 
   /** In order of expiry. */
   @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
@@ -84,6 +92,7 @@ final class WriteLedger {
 
   /** Detaches the pending writes from their queues, and drops the flushes and the resolves. */
   void recover() {
+    newFlushes = new ArrayDeque<>(1);
     flushes = new ArrayDeque<>(1);
     writesByCallerExpiry.clear();
     for (PendingWrite write = oldest, next; write != null; write = next) {
@@ -130,6 +139,9 @@ final class WriteLedger {
       newest.next = write;
     }
     newest = write;
+    if (write.writerQueue != null) {
+      write.writerQueue.addWrite(write);
+    }
   }
 
   /** Finishes a write that a server reported as saved. */
@@ -197,12 +209,25 @@ final class WriteLedger {
     return hasUnansweredAttempt;
   }
 
-  /** Runs {@code listener} when no write up to {@code sequence} is pending. */
-  void addFlush(long sequence, Runnable listener) {
-    flushes.add(new Flush(sequence, listener));
+  void addFlush(long sequence, @Nullable WriterQueue writer, Runnable listener) {
+    newFlushes.add(new FlushWait(sequence, writer, listener));
   }
 
+  /** The buffer must have been drained since the last {@link #addFlush}. */
   void finishFlushes() {
+    for (FlushWait flush; (flush = newFlushes.poll()) != null; ) {
+      WriterQueue writer = flush.writer();
+      if (writer == null || (oldest != null && oldest.sequence <= writer.getDuplicatedSequence())) {
+        flushes.add(flush);
+      } else {
+        writer.addFlush(flush);
+      }
+    }
+    finishFlushes(flushes, oldest);
+  }
+
+  /** Finishes the flushes that precede {@code oldest}, the first write that they could wait for. */
+  static void finishFlushes(Queue<FlushWait> flushes, @Nullable PendingWrite oldest) {
     while (!flushes.isEmpty()
         && (oldest == null || oldest.sequence > flushes.element().sequence())) {
       flushes.remove().listener().run();
@@ -230,9 +255,9 @@ final class WriteLedger {
       String reason,
       @Nullable UnknownWrite unknown) {
     WriteException failure =
-        new WriteException(
-            status, code, write.getMutation(), write.getMutationIdentity(), reason, unknown);
-    Repetitions.copyCallIndex(write, failure);
+        Repetitions.trackRepetitions(
+            new WriteException(
+                status, code, write.getMutation(), write.getMutationIdentity(), reason, unknown));
     write.setOutcome(null, failure);
     if (unknown != null) {
       requireNonNull(write.queue).addUnknownWrite(unknown);
@@ -243,10 +268,14 @@ final class WriteLedger {
   /** Idempotent. The write stays in the ledger until nothing that can throw remains. */
   private void publishOutcome(PendingWrite write) {
     if (write.repetition != null) {
-      write.repetition.publishOutcome(failureLog, dispatcher);
+      write.repetition.publishOutcome(dispatcher);
     }
     if (write.getDecidedFailure() instanceof WriteException failure && write.batch != null) {
-      failureLog.add(failure, write.batch);
+      if (!write.isFailureAnnounced) {
+        failureLog.announceFailure(failure);
+        write.isFailureAnnounced = true;
+      }
+      FailureLog.retainFailure(failure, write.batch);
       write.batch = null;
     }
     dispatcher.dispatch(write);
@@ -294,6 +323,11 @@ final class WriteLedger {
     write.next = null;
     hasUnansweredAttempt |= write.unansweredCount > 0;
     releasedBytes += write.getSizeBytes();
+    WriterQueue writerQueue = write.writerQueue;
     write.markFinished();
+    if (writerQueue != null) {
+      writerQueue.removeWrite(write);
+      writerQueue.finishFlushes();
+    }
   }
 }

@@ -95,11 +95,15 @@ public final class WritePipeline {
     return write.ledger == ledger;
   }
 
-  /** Sends all writes so far at once, and runs {@code listener} when each has its outcome. */
-  public void flush(Runnable listener) {
-    long sequence = buffer.getLastSequence();
-    ledger.addFlush(sequence, listener);
-    sender.endLingerThrough(sequence);
+  /**
+   * Sends all writes so far at once, and runs {@code listener} when each up to {@code sequence} has
+   * its outcome.
+   *
+   * @param writer if set, only the outcomes of its writes are awaited
+   */
+  public void flush(long sequence, @Nullable WriterQueue writer, Runnable listener) {
+    ledger.addFlush(sequence, writer, listener);
+    sender.endLingerThrough(buffer.getLastSequence());
     requestStep();
   }
 

@@ -68,7 +68,7 @@ final class WriteFixture {
   void addRows(RangeQueue range, int rowCount) {
     for (int i = 0; i < rowCount; i++) {
       PendingWrite write = createWrite();
-      write.batch = failureLog.getOpenBatch();
+      write.batch = failureLog.getThreadOwner().getOpenBatch();
       write.sequence = ++lastSequence;
       write.enqueueNanos = context.getNowNanos();
       ledger.add(write);

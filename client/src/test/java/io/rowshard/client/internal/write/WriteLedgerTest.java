@@ -37,7 +37,7 @@ class WriteLedgerTest {
   void flushWaitsForExactlyTheEarlierWrites() {
     AtomicBoolean isFlushed = new AtomicBoolean();
     fixture.addRows(range, 2);
-    ledger.addFlush(2, () -> isFlushed.set(true));
+    ledger.addFlush(2, /* writer= */ null, () -> isFlushed.set(true));
 
     ledger.completeAsSaved(ledger.getOldest().next, WriteResult.EMPTY);
     ledger.finishFlushes();

@@ -1,0 +1,48 @@
+package io.rowshard.client.internal;
+
+import io.rowshard.client.internal.write.WriterQueue;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sequence of writes and flushes, whose flushes report the failures of its writes. It is a {@code
+ * RowWriter}, or the calls of one thread on the client itself.
+ */
+public final class FailureOwner {
+  /** The writes of one owner between two of its flush calls. */
+  public record Batch(FailureOwner owner, long index) {}
+
+  /** The pending writes of a {@code RowWriter}. Null for a thread, whose flushes wait for all. */
+  public final @Nullable WriterQueue pendingWrites;
+
+  final FailureStore store;
+
+  /** Whether the owner can still call flush. */
+  final BooleanSupplier isAlive;
+
+  /** The flushes that have no report yet, in call order. Guarded by {@link #store}. */
+  final Set<Flush> pendingFlushes = new LinkedHashSet<>();
+
+  /** Written under the lock of {@link #store}. */
+  volatile Batch openBatch = new Batch(this, 0);
+
+  volatile boolean isClosed;
+
+  FailureOwner(FailureStore store, @Nullable WriterQueue pendingWrites, BooleanSupplier isAlive) {
+    this.store = store;
+    this.pendingWrites = pendingWrites;
+    this.isAlive = isAlive;
+  }
+
+  /** Returns the batch of a write that is made now. */
+  public Batch getOpenBatch() {
+    return openBatch;
+  }
+
+  /** Refuses all later writes of this owner. */
+  public void close() {
+    isClosed = true;
+  }
+}

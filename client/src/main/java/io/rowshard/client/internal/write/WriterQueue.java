@@ -1,0 +1,66 @@
+package io.rowshard.client.internal.write;
+
+import java.util.LinkedList;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pending writes of one {@code RowWriter}, in sequence order, so that its flushes wait for no
+ * other writer's stalled range. Confined to the loop, unless a member says otherwise.
+ */
+public final class WriterQueue {
+  @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
+  private final Queue<WriteLedger.FlushWait> flushes = new LinkedList<>();
+
+  private @Nullable PendingWrite oldest;
+  private @Nullable PendingWrite newest;
+
+  /** The highest sequence of a write that a write of this writer duplicates. */
+  private volatile long duplicatedSequence;
+
+  /** Makes later flushes wait for {@code write}, of any owner. Callers must hold one lock. */
+  public void addDuplicatedWrite(PendingWrite write) {
+    duplicatedSequence = Math.max(duplicatedSequence, write.sequence);
+  }
+
+  long getDuplicatedSequence() {
+    return duplicatedSequence;
+  }
+
+  /** Allocates nothing. */
+  void addWrite(PendingWrite write) {
+    write.previousInWriter = newest;
+    if (newest == null) {
+      oldest = write;
+    } else {
+      newest.nextInWriter = write;
+    }
+    newest = write;
+  }
+
+  /** Allocates nothing. */
+  void removeWrite(PendingWrite write) {
+    if (write.previousInWriter == null) {
+      oldest = write.nextInWriter;
+    } else {
+      write.previousInWriter.nextInWriter = write.nextInWriter;
+    }
+    if (write.nextInWriter == null) {
+      newest = write.previousInWriter;
+    } else {
+      write.nextInWriter.previousInWriter = write.previousInWriter;
+    }
+    write.previousInWriter = null;
+    write.nextInWriter = null;
+  }
+
+  /** All writes up to the sequence of {@code flush} must have been added. */
+  void addFlush(WriteLedger.FlushWait flush) {
+    flushes.add(flush);
+    finishFlushes();
+  }
+
+  void finishFlushes() {
+    WriteLedger.finishFlushes(flushes, oldest);
+  }
+}
