@@ -18,10 +18,11 @@ import java.util.Optional;
  * java -cp "$(bin/rowshard classpath)" examples/BillingWorker.java 127.0.0.1:7400
  * </pre>
  *
- * <p>The worker stores a checkpoint only after a flush, so it never skips an event. After a crash it
- * repeats the events since that checkpoint: the puts write the same cells again, and the increments
- * have no effect, because their idempotency keys are known. Once the table has dropped those keys,
- * after 24 hours, the event times make the replay fail with KEY_EXPIRED instead of billing twice.
+ * <p>The worker stores a checkpoint only after a flush, so it never skips an event. After a crash
+ * it repeats the events since that checkpoint: the puts write the same cells again, and the
+ * increments have no effect, because their idempotency keys are known. Once the table has dropped
+ * those keys, after 24 hours, the event times make the replay fail with KEY_EXPIRED instead of
+ * billing twice.
  */
 public final class BillingWorker {
   private static final String TABLE = "billing-example";

@@ -7,6 +7,5 @@
   a delete and an increment twice would lose the counter.
 - **Rejected:** refusing a duplicate after any other write to its row. Another model-run attempt showed that a thread that repeated a whole batch then never succeeded.
   Sending it after any possible overwrite counted twice, as a third attempt showed.
-- **Open:** after a partial or conditional overwrite, the copy is a duplicate, so the overwritten column lacks it. After an overwrite that failed, it counts twice.
-  `incrementAfterAResetOfOneOfItsColumnsAppliesToThatColumn` is expected to fail.
-- **Test:** `RepeatedFailureTest.repeatedPutFollowsTheEarlierWritesOfItsThread`, `repeatedResetAndIncrementLeaveOne`, `repeatedPutOfAnotherColumnAndIncrementLeaveOne`.
+- **Replaced:** the client now [saves every copy once](repeated-failures.md), and no longer tracks overwrites.
+- **Test:** `RepeatedFailureTest.interleavedRecipientsGetTheResultOfOnePass`.

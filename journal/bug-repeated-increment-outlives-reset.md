@@ -5,6 +5,5 @@
 - **Cause:** the reset made the increment's copy [count again](bug-joined-repetition-reorders-writes.md), but was itself a duplicate, because it also increments.
 - **Fix:** a failure's copy keeps the position of its first call. It stays a duplicate once later calls that are themselves deduplicated have overwritten all its columns.
 - **Rejected:** letting only the copies of earlier calls cancel the deduplication. A model-run attempt to break it lost an increment by repeating the reset with its original object.
-- **Open:** a new reset between two repetitions makes the increment count again. A repeated put is sent each time, so it can replace a later step of a duplicate.
-- **Cost:** 8 bytes per pending write.
-- **Test:** `RepeatedResetScenarioTest`, with two expected failures.
+- **Replaced:** the client now [saves every copy once](repeated-failures.md), and no longer tracks overwrites.
+- **Test:** `RepeatedResetScenarioTest`.

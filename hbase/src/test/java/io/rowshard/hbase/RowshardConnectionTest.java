@@ -525,7 +525,7 @@ final class RowshardConnectionTest {
   @Test
   void mutatorThrowsEveryFailureToItsWriterToo() throws Exception {
     TableName name = createTableWithText("failures");
-    int failureCount = 1_500; // More than a FlushException lists.
+    int failureCount = 1_500;
     try (Connection lingering = openLingeringConnection();
         BufferedMutator mutator = lingering.getBufferedMutator(name)) {
       mutator.mutate(Collections.nCopies(failureCount, createIncrement()));

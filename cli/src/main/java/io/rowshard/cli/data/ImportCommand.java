@@ -143,7 +143,7 @@ public final class ImportCommand extends FileCommand {
                 .build());
     try (Importer importer =
         new Importer(
-            client,
+            client.createWriter(),
             reader,
             schema,
             record -> createPuts(decoder, record),

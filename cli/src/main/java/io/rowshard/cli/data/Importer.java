@@ -7,7 +7,7 @@ import io.rowshard.cli.data.RecordReader.InputRecord;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.RowKeys;
-import io.rowshard.client.RowshardClient;
+import io.rowshard.client.RowWriter;
 import io.rowshard.client.WriteException;
 import io.rowshard.protocol.Keys;
 import java.io.Closeable;
@@ -36,7 +36,7 @@ final class Importer implements Closeable {
   private record PendingRecord(
       InputRecord record, byte[] key, CompletableFuture<?> outcome, long sizeBytes) {}
 
-  private final RowshardClient client;
+  private final RowWriter writer;
   private final RecordReader reader;
   private final FileSchema schema;
   private final Function<FileRecord, List<Mutation>> converter;
@@ -50,13 +50,13 @@ final class Importer implements Closeable {
   private @Nullable AtomicFile rejects;
 
   Importer(
-      RowshardClient client,
+      RowWriter writer,
       RecordReader reader,
       FileSchema schema,
       Function<FileRecord, List<Mutation>> converter,
       Path rejectsFile,
       PrintWriter errors) {
-    this.client = client;
+    this.writer = writer;
     this.reader = reader;
     this.schema = schema;
     this.converter = converter;
@@ -118,7 +118,7 @@ final class Importer implements Closeable {
     }
     byte[] key = puts.get(0).getRowKey();
     long sizeBytes = record.getMemoryBytes() + key.length + RECORD_OVERHEAD_BYTES;
-    CompletableFuture<?> outcome = client.write(puts.get(0));
+    CompletableFuture<?> outcome = writer.write(puts.get(0));
     if (puts.size() > 1 && outcome.handle((result, failure) -> failure == null).join()) {
       writeRemainingParts(record, puts.subList(1, puts.size()));
     }
@@ -129,7 +129,7 @@ final class Importer implements Closeable {
   private void writeRemainingParts(InputRecord record, List<Mutation> parts) throws IOException {
     for (Mutation part : parts) {
       try {
-        client.write(part).join();
+        writer.write(part).join();
       } catch (CompletionException e) {
         Throwable cause = requireNonNull(e.getCause());
         throw new IOException(

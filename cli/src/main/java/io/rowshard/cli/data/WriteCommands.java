@@ -11,6 +11,7 @@ import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowKeys;
+import io.rowshard.client.RowWriter;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
@@ -61,9 +62,10 @@ public final class WriteCommands {
         mutation.condition(condition);
       }
       CompletableFuture<WriteResult> result;
-      try (RowshardClient client = clientOptions.connect()) {
-        result = client.write(mutation);
-        client.flush();
+      try (RowshardClient client = clientOptions.connect();
+          RowWriter writer = client.createWriter()) {
+        result = writer.write(mutation);
+        writer.flush();
       } catch (FlushException e) {
         WriteException failure = e.getFailures().get(0);
         if (output.isJson()) {

@@ -9,6 +9,7 @@ import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowScanner;
+import io.rowshard.client.RowWriter;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.testing.process.Waits;
 import java.util.Arrays;
@@ -80,12 +81,13 @@ final class BillingReplay {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The flush reports every failure.
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing the writer reports every failure.
   private static void putAndFlush(RowshardClient client, int firstIndex) {
-    for (int index = firstIndex; index < firstIndex + PUTS_PER_FLUSH; index++) {
-      client.write(new Put(TABLE, getRowKey(index)).add(COLUMN, Longs.toByteArray(index)));
+    try (RowWriter writer = client.createWriter()) {
+      for (int index = firstIndex; index < firstIndex + PUTS_PER_FLUSH; index++) {
+        writer.write(new Put(TABLE, getRowKey(index)).add(COLUMN, Longs.toByteArray(index)));
+      }
     }
-    client.flush();
   }
 
   private static void sendEvents(RowshardClient client, int clientIndex, CounterLedger ledger) {

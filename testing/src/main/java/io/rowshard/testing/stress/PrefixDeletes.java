@@ -3,6 +3,7 @@ package io.rowshard.testing.stress;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.rowshard.client.Put;
+import io.rowshard.client.RowWriter;
 import io.rowshard.client.RowshardClient;
 import java.util.List;
 
@@ -27,14 +28,15 @@ final class PrefixDeletes {
             fillAndDeletePrefix(run, clients.get(index), Ints.toByteArray(index), iterationIndex));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The flush reports every failure.
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing the writer reports every failure.
   private static void fillAndDeletePrefix(
       StressRun run, RowshardClient client, byte[] prefix, int iterationIndex) {
-    for (int index = 0; index < ROW_COUNT; index++) {
-      byte[] rowKey = Bytes.concat(prefix, Ints.toByteArray(iterationIndex * ROW_COUNT + index));
-      client.write(new Put(TABLE, rowKey).add("value", rowKey));
+    try (RowWriter writer = client.createWriter()) {
+      for (int index = 0; index < ROW_COUNT; index++) {
+        byte[] rowKey = Bytes.concat(prefix, Ints.toByteArray(iterationIndex * ROW_COUNT + index));
+        writer.write(new Put(TABLE, rowKey).add("value", rowKey));
+      }
     }
-    client.flush();
     long deletedCount = client.deletePrefix(TABLE, prefix);
     if (deletedCount != ROW_COUNT) {
       run.reportWrongAnswer("deletePrefix returned %d, expected %d", deletedCount, ROW_COUNT);

@@ -6,6 +6,7 @@ import io.rowshard.client.Admin;
 import io.rowshard.client.Put;
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
+import io.rowshard.client.RowWriter;
 import io.rowshard.client.RowshardClient;
 import java.util.List;
 import java.util.Optional;
@@ -33,15 +34,16 @@ final class SnapshotChurn {
             createAndRestoreSnapshot(run, clients.get(index), "source-" + index, iterationIndex));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The flush reports every failure.
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing the writer reports every failure.
   private static void createAndRestoreSnapshot(
       StressRun run, RowshardClient client, String table, long iterationIndex) {
     String copyName = table + "-" + iterationIndex;
     Admin admin = client.admin();
-    for (byte[] rowKey : ROW_KEYS) {
-      client.write(new Put(table, rowKey).add(COLUMN, Longs.toByteArray(iterationIndex)));
+    try (RowWriter writer = client.createWriter()) {
+      for (byte[] rowKey : ROW_KEYS) {
+        writer.write(new Put(table, rowKey).add(COLUMN, Longs.toByteArray(iterationIndex)));
+      }
     }
-    client.flush();
     admin.createSnapshot(copyName, List.of(table));
     admin.restoreSnapshot(copyName, table, copyName);
     for (Optional<Row> row : client.getAll(copyName, ROW_KEYS, ReadOptions.DEFAULT)) {

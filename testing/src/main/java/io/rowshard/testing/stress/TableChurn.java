@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
+import io.rowshard.client.RowWriter;
 import io.rowshard.client.RowshardClient;
 import java.util.List;
 import java.util.Optional;
@@ -27,16 +28,17 @@ final class TableChurn {
             createAndDropTable(run, clients.get(index), iterationIndex * CLIENT_COUNT + index));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The flush reports every failure.
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing the writer reports every failure.
   private static void createAndDropTable(StressRun run, RowshardClient client, int tableIndex) {
     String table = "temporary-" + tableIndex;
     long firstValue = (long) tableIndex * RANGE_COUNT;
     run.createTable(table, RANGE_COUNT, /* rowsPerRange= */ 1);
-    for (int index = 0; index < RANGE_COUNT; index++) {
-      byte[] value = Longs.toByteArray(firstValue + index);
-      client.write(new Put(table, Ints.toByteArray(index)).add(COLUMN, value));
+    try (RowWriter writer = client.createWriter()) {
+      for (int index = 0; index < RANGE_COUNT; index++) {
+        byte[] value = Longs.toByteArray(firstValue + index);
+        writer.write(new Put(table, Ints.toByteArray(index)).add(COLUMN, value));
+      }
     }
-    client.flush();
     client.admin().flushTable(table);
 
     List<CompletableFuture<Optional<Row>>> gets =

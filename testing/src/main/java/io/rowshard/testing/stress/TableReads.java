@@ -5,6 +5,7 @@ import io.rowshard.client.Put;
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowScanner;
+import io.rowshard.client.RowWriter;
 import io.rowshard.client.RowshardClient;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +35,7 @@ final class TableReads {
   private final int rowCount;
   private final int cellBytes;
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The flush reports every failure.
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing the writer reports every failure.
   private TableReads(StressRun run, String table, int rowCount, int rowBytes) {
     this.run = run;
     this.table = table;
@@ -42,15 +43,16 @@ final class TableReads {
     cellBytes = rowBytes / COLUMN_COUNT;
     run.createTable(table, RANGE_COUNT, rowCount / RANGE_COUNT);
     RowshardClient client = run.connectClient();
-    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      Put put = new Put(table, Ints.toByteArray(rowIndex));
-      byte[] value = createValue(rowIndex);
-      for (int index = 0; index < COLUMN_COUNT; index++) {
-        put.add(Ints.toByteArray(index), createValue(rowIndex + index * rowCount));
+    try (RowWriter writer = client.createWriter()) {
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        Put put = new Put(table, Ints.toByteArray(rowIndex));
+        byte[] value = createValue(rowIndex);
+        for (int index = 0; index < COLUMN_COUNT; index++) {
+          put.add(Ints.toByteArray(index), createValue(rowIndex + index * rowCount));
+        }
+        writer.write(rowIndex % RARE_ROW_INTERVAL == 0 ? put.add(RARE_COLUMN, value) : put);
       }
-      client.write(rowIndex % RARE_ROW_INTERVAL == 0 ? put.add(RARE_COLUMN, value) : put);
     }
-    client.flush();
     run.getAdmin().flushTable(table);
   }
 
