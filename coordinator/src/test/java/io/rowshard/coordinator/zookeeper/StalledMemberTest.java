@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.zookeeper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -8,7 +9,6 @@ import io.rowshard.coordinator.metadata.MetadataStore.Activation;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.runtime.Address;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.net.InetAddress;
@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +73,13 @@ class StalledMemberTest {
               followerIndex + 1L);
       Ensemble.waitUntil(() -> !lowerTransport.connectedToPeer(higherIndex + 1L));
       silentSocket.connect(ensemble.getPeer(followerIndex).getElectionAddress().getOne());
-      new DataOutputStream(silentSocket.getOutputStream()).writeLong(higherIndex + 1L);
+      ByteBuffer header =
+          ByteBuffer.allocate(64)
+              .putLong(QuorumCnxManager.PROTOCOL_VERSION_V2)
+              .putLong(higherIndex + 1L);
+      byte[] address = ("127.0.0.1:" + silentPort.getLocalPort()).getBytes(UTF_8);
+      header.putInt(address.length).put(address);
+      silentSocket.getOutputStream().write(header.array(), 0, header.position());
       Ensemble.waitUntil(() -> lowerTransport.connectedToPeer(higherIndex + 1L));
 
       ensemble.stop(leaderIndex);
