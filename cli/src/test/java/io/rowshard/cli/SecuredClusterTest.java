@@ -304,7 +304,7 @@ final class SecuredClusterTest {
     try (RowshardClient admin = connect("admin");
         RowshardClient client = connect("client")) {
       admin.admin().createTable("hidden", List.of());
-      admin.admin().grant("hidden", "client", Set.of(Permission.READ, Permission.WRITE));
+      admin.admin().grant("hidden", "client", Set.of(Permission.values()));
       admin.write(new Put("hidden", ROW_KEY).add("c", value)).join();
       assertThat(client.write(append).join().getValue("c")).isEqualTo(value);
       admin.admin().revoke("hidden", "client", Set.of(Permission.READ));
@@ -338,7 +338,7 @@ final class SecuredClusterTest {
             RowshardClient.connect(
                 configureClient("client").linger(Duration.ofSeconds(10)).build())) {
       admin.admin().createTable("mixed", List.of());
-      admin.admin().grant("mixed", "client", Set.of(Permission.WRITE));
+      admin.admin().grant("mixed", "client", Set.of(Permission.WRITE, Permission.UPDATE));
       Put conditional =
           new Put("mixed", ROW_KEY).add("c", ROW_KEY).condition(Condition.isAbsent("c"));
       for (int index = 0; index < pairCount; index++) {

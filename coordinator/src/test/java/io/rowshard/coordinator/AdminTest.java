@@ -178,6 +178,23 @@ class AdminTest {
   }
 
   @Test
+  void writeGrantOfAnEarlierClientIncludesUpdate() {
+    AdminRequest.SetGrant.Builder grant =
+        AdminRequest.SetGrant.newBuilder().setTableId(1).setWrite(true);
+    for (AdminRequest.SetGrant command :
+        List.of(
+            grant.clone().setClientName("earlier").build(),
+            grant.clone().setClientName("blind").setUpdate(false).build(),
+            grant.clone().setClientName("blind").setRead(true).build())) {
+      cluster.runCommand(AdminRequest.newBuilder().setSetGrant(command).build());
+    }
+
+    TableOptions options = cluster.getStatus().getTables(0).getOptions();
+    assertThat(options.getWritersList()).containsExactly("blind", "earlier");
+    assertThat(options.getBlindWritersList()).containsExactly("blind");
+  }
+
+  @Test
   void deposedCoordinatorDoesNotConfirmACommandThatChangesNothing() {
     SimulatedProcess deposed = cluster.getActiveCoordinator();
     deposed.pause();

@@ -129,6 +129,9 @@ final class CsvRecordReader implements RecordReader {
       }
       Line line = new Line(lineNumber, fields);
       line.checkIsNotHeader();
+      if (!hasRecords && metadataIndex < 0) {
+        checkMetadataIsNotRenamed(fields);
+      }
       hasRecords = true;
       marks.countMarks(line.getMetadataText());
       if (!line.isEmptyExport()) {
@@ -214,6 +217,21 @@ final class CsvRecordReader implements RecordReader {
       warnings.println(
           "warning: line %d: kept the apostrophe of %s; if an export added it to escape a formula, import into an empty table with --legacy-export (further cases are not listed)"
               .formatted(lineNumber, ByteEncoding.abbreviate(field)));
+    }
+  }
+
+  /** Without its metadata, an export's counters and encoded values would be stored as text. */
+  private static void checkMetadataIsNotRenamed(List<String> firstRecord) throws IOException {
+    int index =
+        Iterables.indexOf(
+            firstRecord,
+            field ->
+                field.startsWith(ExportMarks.FIRST + "&")
+                    && RecordMetadata.hasProperty(field, "timestamp"));
+    if (index >= 0) {
+      throw new IOException(
+          "column %d holds an export's metadata; name it %s again"
+              .formatted(index + 1, RecordMetadata.FIELD));
     }
   }
 

@@ -241,6 +241,14 @@ final class FileRoundTripTest {
   }
 
   @Test
+  void renamedMetadataColumnStopsTheImport() {
+    assertThatIOException()
+        .isThrownBy(
+            () -> readRows(openCsv("key,n,X_rowshard\na,1,first=true&counter=n&timestamp=5\n")))
+        .withMessageContaining("column 3 holds an export's metadata");
+  }
+
+  @Test
   void rawExportMayHaveNamesThatDifferByAnApostrophe() throws IOException {
     String header = "key,=a,'=a,_rowshard\n";
     assertThat(

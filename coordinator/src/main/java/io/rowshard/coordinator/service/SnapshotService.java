@@ -198,7 +198,7 @@ public final class SnapshotService {
                               source.getInfo(), metadata.getExpiryTimeMillis()))
                       .setClusterTimeMillis(timeMillis));
       // A restore must not revive a grant that has been revoked since.
-      info.getOptionsBuilder().clearReaders().clearWriters();
+      info.getOptionsBuilder().clearReaders().clearWriters().clearBlindWriters();
       metadata.putTable(
           TableRecord.newBuilder()
               .setTable(info)

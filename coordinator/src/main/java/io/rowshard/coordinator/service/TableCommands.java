@@ -7,6 +7,7 @@ import io.rowshard.coordinator.metadata.ServerRangeBudget;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.AdminRequest;
@@ -172,10 +173,21 @@ final class TableCommands {
     Table table = getLiveTable(command.getTableId());
     String name = command.getClientName();
     requireValid(!name.isEmpty(), "client_name must not be empty");
+    requireValid(
+        command.getWrite() || !command.getUpdate(), "the grant 'update' also needs 'write'");
+    if (command.getRevokesUpdate()) {
+      metadata.getClusterVersion().checkEnabled(Feature.UPDATE_GRANT);
+    }
     TableOptions options = table.getInfo().getOptions();
-    if ((command.getRead() && !options.getReadersList().contains(name))
+    boolean wasBlind = options.getBlindWritersList().contains(name);
+    boolean isBlind =
+        metadata.getClusterVersion().isEnabled(Feature.UPDATE_GRANT)
+            && command.getWrite()
+            && (command.hasUpdate() ? !command.getUpdate() : wasBlind);
+    if ((isBlind && !wasBlind)
+        || (command.getRead() && !options.getReadersList().contains(name))
         || (command.getWrite() && !options.getWritersList().contains(name))) {
-      metadata.getBudget().checkCapacity(0, 2L * command.getSerializedSize());
+      metadata.getBudget().checkCapacity(0, 3L * command.getSerializedSize());
     }
     updateOptions(
         table,
@@ -184,7 +196,9 @@ final class TableCommands {
             .clearReaders()
             .addAllReaders(setMembership(options.getReadersList(), name, command.getRead()))
             .clearWriters()
-            .addAllWriters(setMembership(options.getWritersList(), name, command.getWrite())));
+            .addAllWriters(setMembership(options.getWritersList(), name, command.getWrite()))
+            .clearBlindWriters()
+            .addAllBlindWriters(setMembership(options.getBlindWritersList(), name, isBlind)));
   }
 
   private static Set<String> setMembership(List<String> names, String name, boolean member) {

@@ -1,6 +1,8 @@
 package io.rowshard.server.range;
 
 import io.rowshard.protocol.client.CompoundMutation;
+import io.rowshard.protocol.client.MutationType;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
 import io.rowshard.runtime.PeerIdentity;
@@ -22,20 +24,44 @@ public final class Grants {
   }
 
   /**
-   * Returns why a {@code caller} that may write {@code table} may not see the result of {@code
-   * compound}, or null if it may. A condition and the result of an append both reveal a cell.
+   * Returns why a {@code caller} that may write {@code table} may not see the outcome of {@code
+   * mutation}, which must be valid, or null if it may. A condition and the cells that an append
+   * returns reveal any cell. An increment or append reveals a counter or a cell's length, also by
+   * its errors.
    */
   public static @Nullable String findResultDenial(
-      PeerIdentity caller, TableInfo table, CompoundMutation compound) {
-    boolean revealsCells =
-        compound.check() != null
-            || (compound.returnsCells()
-                && compound.steps().stream()
-                    .anyMatch(step -> step.kind() == CompoundMutation.Kind.APPEND));
-    String denial = revealsCells ? findReadDenial(caller, table) : null;
-    return denial == null
-        ? null
-        : denial + ", which a condition or an append that returns cells needs";
+      PeerIdentity caller, TableInfo table, MutationView mutation) {
+    if (mutation.getType() != MutationType.COMPOUND) {
+      return isUpdate(mutation.getType()) ? findUpdateDenial(caller, table) : null;
+    }
+    CompoundMutation compound = mutation.getCompound();
+    boolean appends = hasStep(compound, CompoundMutation.Kind.APPEND);
+    if (compound.check() != null || (compound.returnsCells() && appends)) {
+      String denial = findReadDenial(caller, table);
+      return denial == null
+          ? null
+          : denial + ", which a condition or an append that returns cells needs";
+    }
+    return appends || hasStep(compound, CompoundMutation.Kind.INCREMENT)
+        ? findUpdateDenial(caller, table)
+        : null;
+  }
+
+  private static boolean isUpdate(MutationType type) {
+    return type == MutationType.INCREMENT || type == MutationType.APPEND;
+  }
+
+  private static boolean hasStep(CompoundMutation compound, CompoundMutation.Kind kind) {
+    return compound.steps().stream().anyMatch(step -> step.kind() == kind);
+  }
+
+  private static @Nullable String findUpdateDenial(PeerIdentity caller, TableInfo table) {
+    TableOptions options = table.getOptions();
+    return options.getBlindWritersList().contains(caller.name())
+            && !isGranted(caller, options.getReadersList())
+        ? "certificate '%s' has no update or read grant on table '%s', which an increment or append needs"
+            .formatted(caller.name(), table.getName())
+        : null;
   }
 
   /** Returns whether {@code caller} may see the table's routes, whose start keys are row keys. */
@@ -54,12 +80,16 @@ public final class Grants {
         .setOptions(
             options.toBuilder()
                 .clearReaders()
-                .addAllReaders(
-                    options.getReadersList().stream().filter(caller.name()::equals).toList())
+                .addAllReaders(selectCaller(caller, options.getReadersList()))
                 .clearWriters()
-                .addAllWriters(
-                    options.getWritersList().stream().filter(caller.name()::equals).toList()))
+                .addAllWriters(selectCaller(caller, options.getWritersList()))
+                .clearBlindWriters()
+                .addAllBlindWriters(selectCaller(caller, options.getBlindWritersList())))
         .build();
+  }
+
+  private static List<String> selectCaller(PeerIdentity caller, List<String> grantees) {
+    return grantees.stream().filter(caller.name()::equals).toList();
   }
 
   private static boolean isGranted(PeerIdentity caller, List<String> grantees) {

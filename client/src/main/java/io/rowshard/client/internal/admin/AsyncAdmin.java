@@ -53,6 +53,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -225,7 +226,10 @@ public final class AsyncAdmin {
 
   public CompletableFuture<Void> revoke(
       String table, String identity, Set<Permission> permissions) {
-    Set<Permission> revoked = Set.copyOf(permissions);
+    Set<Permission> revoked = new HashSet<>(permissions);
+    if (revoked.contains(Permission.WRITE)) {
+      revoked.add(Permission.UPDATE);
+    }
     return changeGrant("revoke", table, identity, current -> current.removeAll(revoked));
   }
 
@@ -779,14 +783,19 @@ public final class AsyncAdmin {
         info -> {
           Set<Permission> permissions = EnumSet.noneOf(Permission.class);
           permissions.addAll(describeTable(info).grants().getOrDefault(identity, Set.of()));
+          boolean hadUpdate = permissions.contains(Permission.UPDATE);
           change.accept(permissions);
+          boolean hasUpdate = permissions.contains(Permission.UPDATE);
+          boolean hasWrite = permissions.contains(Permission.WRITE);
           return AdminRequest.newBuilder()
               .setSetGrant(
                   AdminRequest.SetGrant.newBuilder()
                       .setTableId(info.getTableId())
                       .setClientName(identity)
                       .setRead(permissions.contains(Permission.READ))
-                      .setWrite(permissions.contains(Permission.WRITE)));
+                      .setWrite(hasWrite)
+                      .setUpdate(hasUpdate)
+                      .setRevokesUpdate(hasWrite && hadUpdate && !hasUpdate));
         });
   }
 
@@ -899,6 +908,8 @@ public final class AsyncAdmin {
                 .add(permission);
     options.getReadersList().forEach(identity -> addGrant.accept(identity, Permission.READ));
     options.getWritersList().forEach(identity -> addGrant.accept(identity, Permission.WRITE));
+    Sets.difference(Set.copyOf(options.getWritersList()), Set.copyOf(options.getBlindWritersList()))
+        .forEach(identity -> addGrant.accept(identity, Permission.UPDATE));
     long retentionMillis = options.getIdempotencyKeyRetentionMillis();
     return new TableDescription(
         table.getTableId(),
