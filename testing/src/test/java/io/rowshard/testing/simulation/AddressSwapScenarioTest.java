@@ -86,7 +86,7 @@ class AddressSwapScenarioTest {
 
     shiftRecords(machine, scenario.cluster.getServers(), 0);
     scenario.simulation.runFor(Duration.ofSeconds(5));
-    assertThat(write).isCompleted();
+    assertThat(write).as("the write after the correction").isCompleted();
     assertThat(scenario.readRow().getLong("count")).isEqualTo(1);
   }
 

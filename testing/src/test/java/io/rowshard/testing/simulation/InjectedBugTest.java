@@ -1,6 +1,5 @@
 package io.rowshard.testing.simulation;
 
-import static io.rowshard.testing.simulation.FaultType.ADDRESS_SWAP;
 import static io.rowshard.testing.simulation.FaultType.BIT_FLIPS;
 import static io.rowshard.testing.simulation.FaultType.CLEAN_STOP;
 import static io.rowshard.testing.simulation.FaultType.CLIENT_CLOSE;
@@ -156,6 +155,11 @@ final class InjectedBugTest {
               FaultIsolationScenarioTest.class,
               "twoPausedServersFailNoWriteToOtherRanges",
               Kind.HEALTHY_RANGE_STALLED.name());
+      case NO_NODE_CHECK ->
+          new ScenarioTest(
+              AddressSwapScenarioTest.class,
+              "runningClientLeavesTheWrongServer",
+              "the write after the correction");
       case STORE_FREED_DURING_LOAD ->
           new ScenarioTest(
               StoreClosureScenarioTest.class,
@@ -193,7 +197,6 @@ final class InjectedBugTest {
       case FILE_IN_ONE_RACK, SHARDS_IN_ONE_RACK -> Set.of(Kind.TOO_FEW_RACKS);
       case MISPLACED_FILES_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
       case NO_CLUSTER_CHECK -> Set.of(Kind.FOREIGN_CLUSTER);
-      case NO_NODE_CHECK -> Set.of(Kind.NO_RECOVERY);
       case TABLE_CHANGE_NOT_AWAITED -> Set.of(Kind.CHANGE_NOT_ENFORCED);
       case SNAPSHOT_WITHOUT_HOLD -> Set.of(Kind.INCONSISTENT_CUT);
       case UNSLICED_TASKS -> Set.of(Kind.LONG_STEP);
@@ -225,7 +228,6 @@ final class InjectedBugTest {
           List.of(CLUSTER_POWER_LOSS);
       case COMMIT_AFTER_TWO_REPLICAS -> List.of(SLOW_DISK, SERVER_KILL);
       case NO_CLUSTER_CHECK -> List.of(FOREIGN_CLIENT, FOREIGN_DISK);
-      case NO_NODE_CHECK -> List.of(ADDRESS_SWAP);
       case TABLE_CHANGE_NOT_AWAITED -> List.of(COORDINATORS_UNREACHABLE);
       case MISSING_REPLICA_IS_EVIDENCE -> List.of(MIXED_DISK_FAULTS);
       case MISSING_REPLICAS_NOT_REPORTED -> List.of(EMPTY_DISK);
