@@ -38,6 +38,11 @@ final class ShardFaults {
   private static final String TUNING =
       "--tuning=storage.maxFileBytes=8MiB garbageScanIntervalNanos=5s";
 
+  /** The defaults, in place of an even seed's sizes, with which no run is large enough to code. */
+  private static final String SPLIT_SIZE = "--split-size=4GiB";
+
+  private static final String MAX_LOG_SIZE = "--max-log-size=256MiB";
+
   private final FaultRun run;
   private final TestCluster cluster;
 
@@ -47,6 +52,9 @@ final class ShardFaults {
   }
 
   void loseShardsAndRack() {
+    List<LocalNode> firstServers = cluster.getServers();
+    firstServers.forEach(server -> cluster.setFlags(server, List.of(SPLIT_SIZE, MAX_LOG_SIZE)));
+    restartServers(firstServers, () -> {});
     saveRows();
     growCluster();
     waitUntilCoded();
@@ -89,7 +97,7 @@ final class ShardFaults {
   }
 
   private static List<String> listFlags(int serverIndex) {
-    return List.of("--rack=rack-" + serverIndex % RACK_COUNT, TUNING);
+    return List.of("--rack=rack-" + serverIndex % RACK_COUNT, TUNING, SPLIT_SIZE, MAX_LOG_SIZE);
   }
 
   private void restartServers(List<LocalNode> servers, Runnable whileDown) {
