@@ -3,7 +3,8 @@
 import sys
 
 import happybase
-from Hbase_thrift import AlreadyExists, IOError as ThriftIOError
+from Hbase_thrift import AlreadyExists
+from Hbase_thrift import IOError as ThriftIOError
 
 FILTERS = [
     "KeyOnlyFilter() AND FirstKeyOnlyFilter()",
@@ -63,7 +64,9 @@ def read_rows(table):
     print_call(table.cells, "truck-01", "d:city", include_timestamp=True)
     print_call(table.cells, "truck-02", "d:city", versions=1, timestamp=1500)
     print_call(table.scan, include_timestamp=True)
-    print_call(table.scan, row_start="truck-10", row_stop="truck-15", columns=["d:city"])
+    print_call(
+        table.scan, row_start="truck-10", row_stop="truck-15", columns=["d:city"]
+    )
     print_call(table.scan, row_prefix=b"truck-2", limit=3, sorted_columns=True)
     print_call(table.scan, row_prefix=b"truck-2", reverse=True)
     print_call(table.scan, timestamp=1005, batch_size=2)

@@ -3,17 +3,19 @@ package io.rowshard.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Requires each relative link of the manual to name an existing file and heading. */
+/** Requires each relative link of a Markdown file to name an existing file and heading. */
 final class DocumentLinksTest {
   private static final Path ROOT = Path.of("..");
   private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]*)#?([^)]*)\\)");
@@ -21,14 +23,9 @@ final class DocumentLinksTest {
 
   @Test
   void linksResolve() throws IOException {
-    List<Path> documents =
-        new ArrayList<>(List.of(ROOT.resolve("README.md"), ROOT.resolve("CHANGELOG.md")));
-    try (Stream<Path> paths = Files.walk(ROOT.resolve("docs"))) {
-      paths.filter(path -> path.toString().endsWith(".md")).forEach(documents::add);
-    }
     List<String> brokenLinks = new ArrayList<>();
     int linkCount = 0;
-    for (Path document : documents) {
+    for (Path document : listDocuments()) {
       for (MatchResult link : LINK.matcher(Files.readString(document)).results().toList()) {
         linkCount++;
         Path target = link.group(1).isEmpty() ? document : document.resolveSibling(link.group(1));
@@ -41,6 +38,29 @@ final class DocumentLinksTest {
 
     assertThat(linkCount).isPositive();
     assertThat(brokenLinks).isEmpty();
+  }
+
+  private static List<Path> listDocuments() throws IOException {
+    List<Path> documents = new ArrayList<>();
+    Files.walkFileTree(
+        ROOT,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+            return directory.endsWith("target") || directory.endsWith(".git")
+                ? FileVisitResult.SKIP_SUBTREE
+                : FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (file.toString().endsWith(".md")) {
+              documents.add(file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    return documents;
   }
 
   /** Returns the anchors that GitHub derives from the headings of {@code document}. */

@@ -30,14 +30,22 @@ final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--rate", description = "Requests per second.")
   private int requestsPerSecond = 3_000;
 
+  @Option(names = "--list", description = "Prints the scenarios' names instead of running them.")
+  private boolean listsScenarios;
+
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
 
   @Override
   public Integer call() throws IOException {
     CheckCommand.checkPositive("--rate", requestsPerSecond);
+    List<FaultScenario> selectedScenarios =
+        scenarios.isEmpty() ? List.of(FaultScenario.values()) : scenarios;
+    if (listsScenarios) {
+      selectedScenarios.forEach(System.out::println);
+      return 0;
+    }
     List<FaultScenario> failedScenarios = new ArrayList<>();
-    for (FaultScenario scenario :
-        scenarios.isEmpty() ? List.of(FaultScenario.values()) : scenarios) {
+    for (FaultScenario scenario : selectedScenarios) {
       if (!runScenario(scenario)) {
         failedScenarios.add(scenario);
       }
