@@ -1,4 +1,4 @@
-# Two simulation checks report false violations (open)
+# Two simulation checks report false violations
 
 **Found by** a model-run pass of about 5,000 new seeds at 403d07d1, of which these two failed.
 
@@ -9,4 +9,9 @@ copy, the same execution passed.
 **Seed 9900182, `HEALTHY_RANGE_STALLED`.** Eight servers share a rack, and two added ones have no label, so each is its own rack. The check kills one of those and
 fills the other's disk. Two racks remain, of which one is full, so writes are refused as the manual says. The check exempts that state only if it starts from two racks.
 
-**State.** Both checks are unchanged, because they err on the strict side.
+**Fixes.** A session that starts in a paused process records the rest of the pause. The isolation check accepts a refusal that names the full cluster, within the same latency,
+if the disks that it filled leave one rack with space. Skipping the check in that state was rejected, because it would also skip the pairs of faults that pass today.
+
+**Tests.** `ClientPauseScenarioTest` and `FaultIsolationScenarioTest`, which also requires that an unexplained refusal is reported.
+
+**Still reported.** If the second of three racks is full and the third is cut off from the other servers, writes stall for 10 s in a scripted run. That stall is real, so the check keeps it. No random seed has shown it.

@@ -2,6 +2,7 @@ package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.history.ViolationError.checkInvariant;
 
+import com.google.common.collect.Comparators;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
@@ -19,9 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes to all ranges of a table through one client while some servers are faulty. Every write to
- * a range that stays on another server must be saved in time.
+ * a range that stays on another server must be saved in time, or refused in time if full disks
+ * leave only one rack with space.
  */
 final class IsolationChecker {
+  /**
+   * The target for other ranges in {@code docs/scale.md}. A miss is counted, and is no violation.
+   */
+  static final Duration TARGET_LATENCY = Duration.ofMillis(250);
+
   private static final String TABLE = "isolation";
   private static final int RANGE_COUNT = 9;
   private static final int ROUND_COUNT = 20;
@@ -53,8 +60,8 @@ final class IsolationChecker {
     startWrites(/* isIncrement= */ true).forEach(simulation::await);
   }
 
-  /** Runs the simulation until every write has an outcome. */
-  void verifyHealthyRanges(List<Node> faultyServers, List<String> faultNames) {
+  /** Runs the simulation until every write has an outcome, and returns the highest latency. */
+  Duration verifyHealthyRanges(List<Node> faultyServers, List<String> faultNames) {
     List<String> faultyHosts =
         faultyServers.stream().map(server -> server.getMachine().getHost()).toList();
     List<CompletableFuture<Outcome>> writes = new ArrayList<>();
@@ -63,6 +70,13 @@ final class IsolationChecker {
       simulation.runFor(ROUND_INTERVAL);
     }
     CommittedMetadata metadata = cluster.getMetadata();
+    boolean isClusterFull =
+        metadata.isOneRackLeftWithout(
+            IntStream.range(0, faultyServers.size())
+                .filter(index -> faultNames.get(index).equals(LastingFault.FULL_DISK.name()))
+                .mapToObj(faultyServers::get)
+                .toList());
+    Duration highestLatency = Duration.ZERO;
     for (Outcome outcome : writes.stream().map(simulation::await).toList()) {
       RangeRecord range = metadata.getRange(TABLE, rowKeys.get(outcome.rowIndex));
       RangeRecord initialRange = initialRanges.get(outcome.rowIndex);
@@ -71,8 +85,11 @@ final class IsolationChecker {
           && metadata.isOpen(range)
           && !faultyHosts.contains(metadata.findOwnerHost(range))) {
         cluster.getCounts().increment("check.healthy_range_writes");
+        boolean isExpectedOutcome =
+            outcome.failure == null
+                || (isClusterFull && SimulatedClient.isRefusalOfFullCluster(outcome.failure));
         checkInvariant(
-            outcome.failure == null && outcome.latency.compareTo(MAX_LATENCY) <= 0,
+            isExpectedOutcome && outcome.latency.compareTo(MAX_LATENCY) <= 0,
             Kind.HEALTHY_RANGE_STALLED,
             "with faults=%s on %s, a write to range=%d on %s had latency=%s failure=%s",
             faultNames,
@@ -81,8 +98,16 @@ final class IsolationChecker {
             metadata.findOwnerHost(range),
             outcome.latency,
             outcome.failure);
+        if (outcome.failure != null) {
+          cluster.getCounts().increment("check.isolation.full_cluster_refusals");
+        }
+        highestLatency = Comparators.max(highestLatency, outcome.latency);
       }
     }
+    if (highestLatency.compareTo(TARGET_LATENCY) > 0) {
+      cluster.getCounts().increment("check.isolation.missed_target");
+    }
+    return highestLatency;
   }
 
   private List<CompletableFuture<Outcome>> startWrites(boolean isIncrement) {

@@ -82,6 +82,19 @@ final class RackChecker {
             == 1;
   }
 
+  /**
+   * Returns whether all available servers but those at {@code addresses} share a rack that one of
+   * those is not in.
+   */
+  boolean isOneRackLeftWithout(List<String> addresses) {
+    Set<String> otherRacks =
+        listLiveRacks(each -> isRemaining(each) && !addresses.contains(each.getClientAddress()));
+    return otherRacks.size() == 1
+        && servers.values().stream()
+            .filter(each -> addresses.contains(each.getClientAddress()))
+            .anyMatch(each -> !otherRacks.contains(getRack(each)));
+  }
+
   boolean isMisplaced(List<Integer> serverIds) {
     return listRacks(serverIds).size() < expectedRackCount;
   }

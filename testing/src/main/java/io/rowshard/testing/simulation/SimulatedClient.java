@@ -57,6 +57,7 @@ final class SimulatedClient {
 
   private Session session;
   private long meanIntervalNanos;
+  private long pauseEndNanos;
   private @Nullable Throwable lastFailure;
 
   /** Counts the failed calls, except the writes that a full cluster has refused. */
@@ -135,6 +136,7 @@ final class SimulatedClient {
     session.client.recordCrash();
     session.process.kill();
     processClients.clear();
+    pauseEndNanos = 0;
     session = startSession(machine.startProcess());
     scheduleBurst(session);
   }
@@ -151,6 +153,7 @@ final class SimulatedClient {
   /** Pauses the process, and returns the action that resumes it. */
   Runnable pause(Duration maxDuration) {
     processClients.forEach(client -> client.recordPause(maxDuration));
+    pauseEndNanos = Math.max(pauseEndNanos, getNowNanos() + maxDuration.toNanos());
     session.process.pause();
     return session.process::resume;
   }
@@ -167,8 +170,15 @@ final class SimulatedClient {
             process, cluster.getServers(), config, RandomSettings.chooseClientTuning(choices));
     WorkloadClient client =
         new WorkloadClient(new CoreStore(core), workload, recorder, deliveryTimeout, OUTCOME_SLACK);
+    if (process.isPaused()) {
+      client.recordPause(Duration.ofNanos(Math.max(0, pauseEndNanos - getNowNanos())));
+    }
     processClients.add(client);
     return new Session(process, core, client);
+  }
+
+  private long getNowNanos() {
+    return cluster.getSimulation().getNowNanos();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.
@@ -209,7 +219,7 @@ final class SimulatedClient {
         });
   }
 
-  private static boolean isRefusalOfFullCluster(Throwable failure) {
+  static boolean isRefusalOfFullCluster(Throwable failure) {
     return failure instanceof WriteException refusal
         && refusal.getStatus() == WriteStatus.NOT_APPLIED
         && String.valueOf(refusal.getMessage()).contains("the cluster is full");

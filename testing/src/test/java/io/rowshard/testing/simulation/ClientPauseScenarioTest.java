@@ -56,6 +56,26 @@ final class ClientPauseScenarioTest {
     recorder = new HistoryRecorder(scenario.simulation::getNowNanos);
   }
 
+  /** The pause exceeds every delivery timeout that a {@link SimulatedClient} chooses. */
+  @Test
+  void clientThatIsReopenedWhilePausedHasNoLateOutcome() {
+    Duration duration = Duration.ofSeconds(40);
+    scenario.simulation.await(scenario.getAdmin().createTable(TABLE, List.of()));
+    SimulatedClient client =
+        new SimulatedClient(
+            scenario.cluster, "reader", SimulatedClient.Role.READER, workload, List.of(), recorder);
+    Runnable resumption = client.pause(duration);
+    client.reopen();
+
+    CompletableFuture<Boolean> reads = client.issueRequests(10);
+    scenario.simulation.runFor(duration);
+    assertThat(reads).isNotDone();
+    resumption.run();
+    scenario.simulation.await(reads);
+
+    assertThat(recorder.checkHistory().violations()).isEmpty();
+  }
+
   @Test
   void pauseBetweenClockReadsExtendsNoDeadline() {
     scenario.simulation.await(scenario.getAdmin().createTable(TABLE, List.of()));

@@ -1,30 +1,111 @@
 package io.rowshard.testing.simulation;
 
+import static io.rowshard.testing.simulation.IsolationChecker.TARGET_LATENCY;
+import static io.rowshard.testing.simulation.LastingFault.FULL_DISK;
+import static io.rowshard.testing.simulation.LastingFault.PAUSED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.rowshard.segment.SegmentConfig;
+import io.rowshard.testing.history.Violation.Kind;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Writes to the ranges of healthy servers keep flowing during overlapping faults (P5). */
 @ForEachSeed
 final class FaultIsolationScenarioTest {
-  private final SimulatedCluster cluster;
+  private static final List<String> UNLABELLED_RACKS = Collections.nCopies(6, "");
+
+  /** The first two servers have no label, so each is its own rack. */
+  private static final List<String> UNEVEN_RACKS = List.of("", "", "a", "a", "a", "a");
+
+  private final long seed;
 
   FaultIsolationScenarioTest(long seed) {
-    cluster = new Scenario(seed, Collections.nCopies(6, "")).cluster;
+    this.seed = seed;
   }
 
   @Test
   void twoPausedServersFailNoWriteToOtherRanges() {
+    assertThat(measureHealthyLatency(new Scenario(seed, UNLABELLED_RACKS), PAUSED, PAUSED))
+        .isLessThanOrEqualTo(TARGET_LATENCY);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void otherRangesMeetTheTarget(LastingFault fault) {
+    assertThat(measureHealthyLatency(new Scenario(seed, UNLABELLED_RACKS), fault))
+        .isLessThanOrEqualTo(TARGET_LATENCY);
+    assertThat(measureHealthyLatency(new Scenario(seed, UNLABELLED_RACKS), fault, fault))
+        .isLessThanOrEqualTo(TARGET_LATENCY);
+  }
+
+  /** The random settings include this timeout. About a fifth of the seeds miss the target. */
+  @Test
+  @ExpectedToFail(
+      value = "A log can switch several times to segments that a paused server holds",
+      withExceptions = MultipleFailuresError.class)
+  void otherRangesMeetTheTargetWithALongerTimeoutOfLogWrites() {
+    SegmentConfig segment =
+        SegmentConfig.builder()
+            .segmentBytes(64 << 10)
+            .runChunkBytes(16 << 10)
+            .lateLogNanos(Duration.ofMillis(50).toNanos())
+            .build();
+    for (int index = 0; index < 100; index++) {
+      Scenario scenario =
+          new Scenario(100 * seed + index, UNLABELLED_RACKS, server -> server.segment(segment));
+      Duration latency = measureHealthyLatency(scenario, PAUSED, PAUSED);
+
+      assertSoftly(softly -> softly.assertThat(latency).isLessThanOrEqualTo(TARGET_LATENCY));
+    }
+  }
+
+  @Test
+  void checkerAcceptsRefusalsWhileOnlyOneRackHasSpace() {
+    Scenario scenario = new Scenario(seed, UNEVEN_RACKS);
+
+    measureHealthyLatency(scenario, PAUSED, FULL_DISK);
+
+    assertThat(scenario.cluster.getCounts().get("check.isolation.full_cluster_refusals"))
+        .isPositive();
+  }
+
+  @Test
+  void checkerReportsRefusalsThatItsFaultsDoNotExplain() {
+    SimulatedCluster cluster = new Scenario(seed, UNEVEN_RACKS).cluster;
     IsolationChecker checker = new IsolationChecker(cluster);
-    List<Node> pausedServers = cluster.getServers().subList(0, 2);
-    for (Node server : pausedServers) {
-      Runnable unusedRepair = LastingFault.PAUSED.inject(cluster, server);
+    List<Node> servers = cluster.getServers().subList(0, 2);
+    servers.forEach(server -> FULL_DISK.inject(cluster, server));
+
+    assertThatThrownBy(
+            () -> checker.verifyHealthyRanges(servers.subList(0, 1), List.of(FULL_DISK.name())))
+        .hasMessageContainingAll(Kind.HEALTHY_RANGE_STALLED.name(), "the cluster is full");
+  }
+
+  /**
+   * Injects {@code faults} into the first servers, and returns the highest latency of the others.
+   */
+  private static Duration measureHealthyLatency(Scenario scenario, LastingFault... faults) {
+    SimulatedCluster cluster = scenario.cluster;
+    IsolationChecker checker = new IsolationChecker(cluster);
+    List<Node> servers = cluster.getServers().subList(0, faults.length);
+    for (int index = 0; index < faults.length; index++) {
+      Runnable unusedRepair = faults[index].inject(cluster, servers.get(index));
     }
 
-    checker.verifyHealthyRanges(pausedServers, Collections.nCopies(2, LastingFault.PAUSED.name()));
+    Duration latency =
+        checker.verifyHealthyRanges(servers, Stream.of(faults).map(LastingFault::name).toList());
 
     assertThat(cluster.getCounts().get("check.healthy_range_writes")).isPositive();
+    return latency;
   }
 }
