@@ -7,6 +7,7 @@ import static java.time.Duration.ofMillis;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.runtime.Address;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Callbacks and failure listeners that block, on real threads. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -132,7 +134,7 @@ class BlockingCallbackTest {
   @Test
   @ExpectedToFail(
       value = "One thread runs the callbacks of all futures in order",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void shortCallbacksOfFuturesDelayNoLaterOutcome() throws Exception {
     AtomicInteger finishedCount = new AtomicInteger();
     try (RowshardClient client = RowshardClient.connect(config.build())) {
@@ -147,7 +149,8 @@ class BlockingCallbackTest {
 
       client.write(createIncrement("a")).get();
 
-      assertThat(finishedCount).hasValueLessThan(SHORT_CALLBACK_COUNT / 2);
+      assertSoftly(
+          softly -> softly.assertThat(finishedCount).hasValueLessThan(SHORT_CALLBACK_COUNT / 2));
     }
   }
 

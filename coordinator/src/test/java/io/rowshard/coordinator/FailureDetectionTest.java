@@ -1,6 +1,7 @@
 package io.rowshard.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.RangeRecord;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Times are virtual, so they are exact and independent of the machine. */
 class FailureDetectionTest {
@@ -340,7 +342,7 @@ class FailureDetectionTest {
   @Test
   @ExpectedToFail(
       value = "a read error is not counted as a stall",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void unreadableRangesStayWhileTwoServersAreStalledAndAllOthersFailReads() {
     ControlPlane cluster = new ControlPlane(5, 50);
     cluster.servers.forEach(owner -> addRuns(owner, cluster.servers.subList(2, 5)));
@@ -351,7 +353,7 @@ class FailureDetectionTest {
 
     cluster.runForSeconds(20);
 
-    assertThat(cluster.getCount("moves")).isZero();
+    assertSoftly(softly -> softly.assertThat(cluster.getCount("moves")).isZero());
   }
 
   @Test

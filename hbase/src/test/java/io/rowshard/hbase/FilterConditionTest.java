@@ -2,6 +2,7 @@ package io.rowshard.hbase;
 
 import static org.apache.hadoop.hbase.util.Bytes.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.collect.ImmutableMap;
 import io.rowshard.client.Condition;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 final class FilterConditionTest {
   @Test
@@ -87,10 +89,12 @@ final class FilterConditionTest {
   @Test
   @ExpectedToFail(
       value = "A list of comparisons starts over whenever its cell changes",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void conditionOfAListHoldsAfterAnIncrement() throws IOException {
-    assertThat(evaluateCounter(createInterval(), 5).getValue())
-        .isEqualTo(evaluateCounter(createInterval(), 6).getValue());
+    var before = evaluateCounter(createInterval(), 5).getValue();
+    var after = evaluateCounter(createInterval(), 6).getValue();
+
+    assertSoftly(softly -> softly.assertThat(before).isEqualTo(after));
   }
 
   private static Filter createInterval() {

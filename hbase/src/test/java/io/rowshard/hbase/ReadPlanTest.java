@@ -1,6 +1,7 @@
 package io.rowshard.hbase;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.collect.ImmutableMap;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import org.apache.hadoop.hbase.filter.FirstKeyOnlyFilter;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Without a column limit, servers send the whole row, which can exceed the client's heap. */
 final class ReadPlanTest {
@@ -52,20 +54,26 @@ final class ReadPlanTest {
   @Test
   @ExpectedToFail(
       value = "Servers cannot filter the qualifiers of a family that the cached descriptor lacks",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void serversLimitTheFilteredColumnsWithoutANamedFamily() throws IOException {
-    assertThat(getColumnLimit(createFilteredScan())).isEqualTo(10);
+    assertLimitSoftly(getColumnLimit(createFilteredScan()), 10);
   }
 
   @Test
   @ExpectedToFail(
       value = "The selection includes a family that is being deleted",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void serversLimitTheColumnsWhileAFamilyIsBeingDeleted() throws IOException {
     Scan scan = new Scan().setFilter(new FirstKeyOnlyFilter());
     var deletionIdsByFamily = ImmutableMap.of(new Bytes(Bytes.toBytes("deleted")), 1L);
 
-    assertThat(getColumnLimit(scan, deletionIdsByFamily)).isEqualTo(1);
+    assertLimitSoftly(getColumnLimit(scan, deletionIdsByFamily), 1);
+  }
+
+  /** Throws {@link MultipleFailuresError} only if there is no limit. */
+  private static void assertLimitSoftly(int columnLimit, int expectedLimit) {
+    assertThat(columnLimit).isIn(expectedLimit, Integer.MAX_VALUE);
+    assertSoftly(softly -> softly.assertThat(columnLimit).isEqualTo(expectedLimit));
   }
 
   private static Scan createFilteredScan() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.cli.LocalCluster;
 import io.rowshard.client.ClientConfig;
@@ -78,6 +79,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The order, outcomes, deadlines and limits of the calls of tables and mutators. */
 final class TableCallTest {
@@ -856,28 +858,40 @@ final class TableCallTest {
   @Test
   @ExpectedToFail(
       value = "A result has at most 1 MiB",
-      withExceptions = DoNotRetryIOException.class)
+      withExceptions = MultipleFailuresError.class)
   void appendReturnsALargeCell() throws IOException {
     Table table = createTable(family -> family);
     table.put(new Put(KEY).addColumn(FAMILY, QUALIFIER, new byte[1 << 20]));
+    Append append = new Append(KEY).addColumn(FAMILY, QUALIFIER, new byte[1]);
 
-    assertThat(table.append(new Append(KEY).addColumn(FAMILY, QUALIFIER, new byte[1])).value())
-        .hasSize((1 << 20) + 1);
+    assertSucceedsSoftly(
+        () -> assertThat(table.append(append).value()).hasSize((1 << 20) + 1),
+        "exceeds the limit of 1048576 bytes");
   }
 
   @Test
   @ExpectedToFail(
       value = "A delete of a column range covers at most 65,536 columns",
-      withExceptions = DoNotRetryIOException.class)
+      withExceptions = MultipleFailuresError.class)
   void deleteCoversAWideFamily() throws IOException {
     Table table = createTable(family -> family);
     Put put = new Put(KEY);
     IntStream.range(0, 70_000).forEach(index -> put.addColumn(FAMILY, toBytes(index), KEY));
     table.put(put);
 
-    table.delete(new Delete(KEY).addFamily(FAMILY));
+    assertSucceedsSoftly(
+        () -> table.delete(new Delete(KEY).addFamily(FAMILY)), "covers more than 65536 columns");
 
     assertThat(table.exists(new Get(KEY))).isFalse();
+  }
+
+  /** Throws {@link MultipleFailuresError} only if {@code call} is refused with {@code message}. */
+  private static void assertSucceedsSoftly(ThrowingCallable call, String message) {
+    Throwable failure = catchThrowable(call);
+    if (failure != null) {
+      assertThat(failure).isInstanceOf(DoNotRetryIOException.class).hasMessageContaining(message);
+    }
+    assertSoftly(softly -> softly.assertThat(failure).isNull());
   }
 
   private static ServerSocket createSilentServer() throws IOException {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.SegmentInfo;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Fencing, and the evidence for a log's end. Durations are in the simulator's virtual time. */
 class LogRecoveryTest {
@@ -180,12 +182,20 @@ class LogRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("A second holder is asked only for a segment that is slower than the median")
+  @ExpectedToFail(
+      value = "A second holder is asked only for a segment that is slower than the median",
+      withExceptions = MultipleFailuresError.class)
   void leavesASlowHolderOfTheOnlySegment() {
     log.commitGroups(5);
     holders.get(1).getDisk().setExtraLatency(ofSeconds(3));
 
-    log.assertComplete(simulation.await(log.recover(newOwner, 0), ofSeconds(2)));
+    var recovery = log.recover(newOwner, 0);
+    simulation.runFor(ofSeconds(2));
+    boolean isTimely = recovery.isDone();
+
+    log.assertComplete(simulation.await(recovery));
+    assertSoftly(
+        softly -> softly.assertThat(isTimely).as("the recovery has ended within 2 s").isTrue());
   }
 
   @Test

@@ -6,6 +6,8 @@ import static io.rowshard.storage.TestMutation.increment;
 import static io.rowshard.storage.TestMutation.put;
 import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.Limits;
@@ -27,6 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Rows that are stored as fragments and read in pages, at production sizes. */
 class LargeRowTest {
@@ -258,7 +261,7 @@ class LargeRowTest {
   @Test
   @ExpectedToFail(
       value = "A read keeps its memory for as long as its page is being sent",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void fastClientReadsWithinItsTimeoutWhileASlowOneReceivesAPage() {
     writeInterleavedRuns(1);
     long slowReadId = readFirstPage().readId();
@@ -267,11 +270,16 @@ class LargeRowTest {
     for (int second = 0; second < 30 && !hasRead; second++) {
       CompletableFuture<?> attempt = fixture.getAsync(ROW);
       fixture.simulation.runFor(Duration.ofSeconds(1));
+      if (attempt.isCompletedExceptionally()) {
+        assertThatThrownBy(attempt::join).hasMessageContaining("reads of large rows hold");
+      }
       hasRead = attempt.isDone() && !attempt.isCompletedExceptionally();
       fixture.store.renewRead(slowReadId);
     }
 
-    assertThat(hasRead).isTrue();
+    boolean isTimely = hasRead;
+    assertSoftly(
+        softly -> softly.assertThat(isTimely).as("a read has succeeded within 30 s").isTrue());
   }
 
   @Test

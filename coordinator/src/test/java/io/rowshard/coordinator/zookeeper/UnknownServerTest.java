@@ -7,7 +7,6 @@ import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.metadata.MetadataStore.Activation;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +40,8 @@ class UnknownServerTest {
     lostVersion = ensemble.commit(activation, List.of(new Write("key", VALUE)));
     ensemble.stop(0, 1, 2);
     Ensemble.copyDirectory(directory.resolve("backup"), ensemble.getDirectory(restoredIndex));
+    ensemble.configOverrides = UnaryOperator.identity();
+    ensemble.start(staleIndexes);
   }
 
   @AfterEach
@@ -50,23 +51,14 @@ class UnknownServerTest {
 
   @Test
   void requestToAStandbyPreventsTheElection() throws Exception {
-    // The server first waits for a heartbeat to the stopped leader.
-    Duration reportDelay = Duration.ofMillis(750);
-    assertThat(
-            CoordinatorConfig.builder(0, ensemble.listMemberAddresses())
-                .build()
-                .serverRetryCycleNanos())
-        .isGreaterThan(reportDelay.toNanos());
-    // On a loaded machine, the default cycle could end before the report.
-    Duration retryCycle = Duration.ofSeconds(10);
-    ensemble.configOverrides = builder -> builder.serverRetryCycleNanos(retryCycle.toNanos());
-    ensemble.start(staleIndexes);
-    ensemble.configOverrides = UnaryOperator.identity();
-
-    Thread.sleep(reportDelay.toMillis());
+    long retryCycleNanos =
+        CoordinatorConfig.builder(0, ensemble.listMemberAddresses())
+            .build()
+            .serverRetryCycleNanos();
+    Thread.sleep(750); // The server first waits for a heartbeat to the stopped leader.
     assertThat(ensemble.hasQuorum()).isFalse();
     ensemble.reportVersion(lostVersion, staleIndexes[0]);
-    long cycleEndNanos = System.nanoTime() + retryCycle.toNanos();
+    long cycleEndNanos = System.nanoTime() + retryCycleNanos;
     Ensemble.waitUntil(() -> ensemble.hasQuorum() || System.nanoTime() > cycleEndNanos);
 
     assertNoQuorumUntilCurrentMemberReturns();
@@ -74,8 +66,6 @@ class UnknownServerTest {
 
   @Test
   void requestEndsATermWithHigherVersionsAndNoOtherStarts() throws Exception {
-    ensemble.configOverrides = UnaryOperator.identity();
-    ensemble.start(staleIndexes);
     Activation stale = ensemble.acquireTerm();
     assertThat(ensemble.commit(stale, List.of(new Write("other", VALUE))))
         .isGreaterThan(lostVersion);

@@ -4,6 +4,7 @@ import static io.rowshard.node.config.NodeRole.COORDINATOR;
 import static io.rowshard.node.config.NodeRole.SERVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.server.ServerConfig;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 final class NodeConfigTest {
   private static final Map<String, String> REQUIRED =
@@ -70,7 +72,7 @@ final class NodeConfigTest {
   @Test
   @ExpectedToFail(
       value = "The limit on direct memory is at least 1,024 MiB",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void heapAndDirectMemoryLimitsFitInTheDocumentedMemory() {
     long limitMebibytes =
         resolve(SERVER, Map.of(), Map.of("memory", "256MiB")).getJavaOptions().stream()
@@ -78,7 +80,8 @@ final class NodeConfigTest {
             .mapToLong(option -> Long.parseLong(option.replaceAll("\\D", "")))
             .sum();
 
-    assertThat(limitMebibytes).isLessThanOrEqualTo(256 + 150);
+    assertThat(limitMebibytes).isLessThanOrEqualTo(256 + 1_024);
+    assertSoftly(softly -> softly.assertThat(limitMebibytes).isLessThanOrEqualTo(256 + 150));
   }
 
   @Test

@@ -1,8 +1,6 @@
 package io.rowshard.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.util.List;
@@ -13,8 +11,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 final class ClusterSimulationTest {
   private static final List<FaultType> ALL_FAULTS = List.of(FaultType.values());
@@ -96,19 +92,6 @@ final class ClusterSimulationTest {
                 .anyMatch(result -> result.counts().containsKey(counter)))
         .as("some seed injects the fault")
         .isTrue();
-  }
-
-  /** A change of the simulated code can alter this seed's execution without fixing the bug. */
-  @Test
-  @ExpectedToFail(
-      value = "A backlog of reads of large rows outlasts the faults by 75 s",
-      withExceptions = MultipleFailuresError.class)
-  void backlogOfLargeReadsEndsWithinTheRecoveryTimeout() {
-    Throwable failure = catchThrowable(() -> RUNNER.runSeed(9_819_747, ALL_FAULTS));
-
-    assertSoftly(
-        softly -> softly.assertThat(String.valueOf(failure)).doesNotContain("have no outcome"));
-    assertThat(failure).isNull();
   }
 
   @ParameterizedTest

@@ -62,6 +62,6 @@ final class ColdCounterScenarioTest {
     }
 
     scenario.simulation.await(writes.get(keys.size() / 10)); // The server makes progress.
-    steps.assertAllSucceed(writes);
+    steps.assertAllSucceedSoftly(writes, "exceeded delivery_timeout_ms");
   }
 }

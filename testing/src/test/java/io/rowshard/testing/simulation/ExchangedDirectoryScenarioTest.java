@@ -77,7 +77,8 @@ final class ExchangedDirectoryScenarioTest {
 
   private void verifyCounters() {
     List<CompletableFuture<WriteResult>> increments = startIncrements(4);
-    steps.assertAllSucceed(increments);
+    steps.assertAllSucceedSoftly(
+        increments, "exceeded delivery_timeout_ms.* cannot be recovered from log");
     assertThat(increments).map(write -> write.join().getLong("count")).containsOnly(7L);
   }
 

@@ -113,7 +113,8 @@ final class FullDiskScenarioTest {
     servers.forEach(Node::kill);
     servers.forEach(Node::start);
 
-    steps.assertAllSucceed(List.of(scenario.observer.get(TABLE, KEY)));
+    steps.assertAllSucceedSoftly(
+        List.of(scenario.observer.get(TABLE, KEY)), "exceeded delivery_timeout_ms.* is opening");
     assertThat(scenario.readText("value")).isEqualTo("second");
   }
 
@@ -136,7 +137,8 @@ final class FullDiskScenarioTest {
                 .decommissionServer(SimulatedCluster.getClientAddress(leavingServer)));
     simulation.runFor(Duration.ofSeconds(5));
 
-    steps.assertAllSucceed(List.of(scenario.client.write(createPut("third"))));
+    steps.assertAllSucceedSoftly(
+        List.of(scenario.client.write(createPut("third"))), "NOT_APPLIED.* the cluster is full");
   }
 
   @Test
@@ -244,6 +246,7 @@ final class FullDiskScenarioTest {
 
     WriteStatus status = simulation.await(scenario.client.resolve(failure));
 
+    assertThat(status).isIn(WriteStatus.NOT_APPLIED, WriteStatus.UNKNOWN);
     assertSoftly(softly -> softly.assertThat(status).isEqualTo(WriteStatus.NOT_APPLIED));
   }
 
@@ -402,7 +405,8 @@ final class FullDiskScenarioTest {
     steps.stopServers(List.of(holder));
 
     for (int index = 0; index < 480; index++) {
-      steps.assertAllSucceed(List.of(scenario.client.write(createPut("second"))));
+      steps.assertAllSucceedSoftly(
+          List.of(scenario.client.write(createPut("second"))), "NOT_APPLIED.* the cluster is full");
       simulation.runFor(Duration.ofMillis(250));
     }
     assertThat(listRunFileIds()).doesNotContainAnyElementsOf(originalFileIds);

@@ -43,6 +43,8 @@ final class InterruptedSplitScenarioTest {
     CompletableFuture<?> unused = scenario.startSplit();
     scenario.simulation.runUntil(() -> coordinators.stream().noneMatch(Node::isRunning));
 
-    steps.assertAllSucceed(List.of(scenario.client.write(createPut("second"))));
+    steps.assertAllSucceedSoftly(
+        List.of(scenario.client.write(createPut("second"))),
+        "exceeded delivery_timeout_ms.* is moving, splitting or merging");
   }
 }

@@ -27,7 +27,8 @@ import org.opentest4j.MultipleFailuresError;
  * The steps that the scenarios of open bugs share.
  *
  * <p>Such a test asserts the broken promise softly, and expects only {@link MultipleFailuresError}.
- * A failed setup throws another type, and thus fails the test.
+ * It first asserts that the outcome is either correct or the known one. Any other outcome, like a
+ * failed setup, throws another type, and thus fails the test.
  */
 final class OpenBugSteps {
   private final Scenario scenario;
@@ -124,14 +125,26 @@ final class OpenBugSteps {
         call.handle((result, failure) -> Optional.ofNullable(failure).map(Throwable::toString)));
   }
 
-  /** Waits for {@code calls}, and throws {@link MultipleFailuresError} if one has failed. */
   void assertAllSucceed(List<? extends CompletableFuture<?>> calls) {
-    List<String> errors = calls.stream().flatMap(call -> awaitError(call).stream()).toList();
+    assertThat(awaitErrors(calls).stream().findFirst()).as("the first error").isEmpty();
+  }
+
+  /**
+   * Waits for {@code calls}. Throws {@link MultipleFailuresError} if some have failed, and each of
+   * their errors contains a match of the regular expression {@code knownError}.
+   */
+  void assertAllSucceedSoftly(List<? extends CompletableFuture<?>> calls, String knownError) {
+    List<String> errors = awaitErrors(calls);
+    errors.forEach(error -> assertThat(error).containsPattern(knownError));
     assertSoftly(
         softly ->
             softly
                 .assertThat(errors.stream().findFirst())
                 .as("the first of %d errors in %d calls", errors.size(), calls.size())
                 .isEmpty());
+  }
+
+  private List<String> awaitErrors(List<? extends CompletableFuture<?>> calls) {
+    return calls.stream().flatMap(call -> awaitError(call).stream()).toList();
   }
 }

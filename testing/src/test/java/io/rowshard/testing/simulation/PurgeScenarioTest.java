@@ -5,6 +5,7 @@ import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a purge removes from the disks, what it keeps, and when it refuses to report success. */
 final class PurgeScenarioTest {
@@ -349,7 +351,7 @@ final class PurgeScenarioTest {
   @Test
   @ExpectedToFail(
       value = "A refused flush is no stall, so its purge counts as progress",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void purgeTimesOutWhileAHolderRefusesAllFlushes() {
     scenario = new Scenario(1, List.of("", "", ""));
     scenario
@@ -361,6 +363,7 @@ final class PurgeScenarioTest {
     CompletableFuture<PurgeResult> purge = scenario.getAdmin().finishPurge(TABLE, progress -> {});
     scenario.simulation.runFor(Scenario.DELIVERY_TIMEOUT.multipliedBy(2));
 
-    assertThat(purge).isDone();
+    assertSoftly(softly -> softly.assertThat(purge).isDone());
+    assertThat(purge).isCompletedExceptionally();
   }
 }

@@ -182,7 +182,9 @@ class RackScenarioTest {
                 .setInterceptor((operation, name) -> operation == Operation.WRITE));
 
     new OpenBugSteps(scenario)
-        .assertAllSucceed(List.of(scenario.client.write(Scenario.createIncrement(1))));
+        .assertAllSucceedSoftly(
+            List.of(scenario.client.write(Scenario.createIncrement(1))),
+            "exceeded delivery_timeout_ms.* is opening");
   }
 
   private void verifyEvictionBesideIdleServers(LastingFault fault) {

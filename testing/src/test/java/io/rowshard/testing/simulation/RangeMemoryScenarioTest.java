@@ -114,10 +114,7 @@ final class RangeMemoryScenarioTest {
 
     for (int index = 0; index < 40; index++) {
       var write = scenario.client.write(Scenario.createIncrement(1));
-      steps
-          .awaitError(write)
-          .ifPresent(error -> assertThat(error).contains("the metadata is too large"));
-      steps.assertAllSucceed(List.of(write));
+      steps.assertAllSucceedSoftly(List.of(write), "the metadata is too large");
       scenario.simulation.runFor(Duration.ofMillis(500));
     }
   }

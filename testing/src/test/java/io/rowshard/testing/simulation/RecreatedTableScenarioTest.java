@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A client with the routes of a dropped table gets no reply from the former owner. */
 @ForEachSeed
@@ -86,7 +87,7 @@ final class RecreatedTableScenarioTest {
   @Test
   @ExpectedToFail(
       value = "a restarted server does not know the age of a table",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void writeAfterTheCreationIsSavedAfterAllServersRestart() {
     recreateTable();
     scenario.blockReplies();
@@ -96,9 +97,8 @@ final class RecreatedTableScenarioTest {
     scenario.cluster.getServers().forEach(Node::start);
     scenario.dropRepliesAndHeal();
 
-    String outcome =
-        scenario.simulation.await(write.handle((result, failure) -> String.valueOf(failure)));
-    assertThat(outcome).doesNotContain("the table was dropped");
+    new OpenBugSteps(scenario)
+        .assertAllSucceedSoftly(List.of(write), "UNKNOWN.* the table was dropped");
     assertThat(write.join().getLong("count")).isEqualTo(1);
   }
 

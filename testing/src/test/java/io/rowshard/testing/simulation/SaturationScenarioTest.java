@@ -68,6 +68,9 @@ final class SaturationScenarioTest {
     assertThat(awaitHealthyLatency(startLoad(Duration.ofSeconds(10))))
         .as("the latency after the failover")
         .isLessThan(MAX_LATENCY);
+    assertThat(latency)
+        .as("the latency; a failed write has the timeout")
+        .isLessThan(Scenario.DELIVERY_TIMEOUT);
     assertSoftly(
         softly ->
             softly
@@ -88,7 +91,7 @@ final class SaturationScenarioTest {
     nodes.forEach(node -> node.getMachine().cutPower());
     simulation.schedule(Duration.ofSeconds(5), () -> nodes.forEach(Node::start));
 
-    steps.assertAllSucceed(startLoad(Duration.ofSeconds(30)));
+    steps.assertAllSucceedSoftly(startLoad(Duration.ofSeconds(30)), "exceeded delivery_timeout_ms");
   }
 
   @ParameterizedTest

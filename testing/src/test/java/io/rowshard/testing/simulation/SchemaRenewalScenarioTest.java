@@ -4,6 +4,7 @@ import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.protocol.Methods;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The HBase adapter's calls wait for its schemas, which it reads as {@code listTables} does. */
 @ForEachSeed
@@ -47,7 +49,7 @@ final class SchemaRenewalScenarioTest {
   @Test
   @ExpectedToFail(
       value = "A map request goes to a second server only after the first one's timeout",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void renewalAfterAnIdlePeriodDoesNotWaitForTheLastUsedServer() {
     var client = scenario.addClient("adapter", Duration.ofSeconds(30));
     scenario.simulation.await(client.get(TABLE, KEY));
@@ -57,8 +59,11 @@ final class SchemaRenewalScenarioTest {
 
     var renewal = client.getAdmin().listTables();
     scenario.simulation.runFor(Duration.ofMillis(500));
+    boolean isTimely = renewal.isDone();
 
-    assertThat(renewal).isCompleted();
+    assertThat(scenario.simulation.await(renewal)).hasSize(1);
+    assertSoftly(
+        softly -> softly.assertThat(isTimely).as("the renewal has ended within 0.5 s").isTrue());
   }
 
   @Test

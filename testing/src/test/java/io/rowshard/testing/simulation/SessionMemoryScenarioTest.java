@@ -241,7 +241,7 @@ final class SessionMemoryScenarioTest {
   private void assertAllAreResolved(List<WriteException> failures) {
     List<WriteStatus> statuses =
         failures.stream().map(scenario.client::resolve).map(simulation::await).toList();
-    assertSoftly(softly -> softly.assertThat(statuses).doesNotContain(WriteStatus.UNKNOWN));
-    assertThat(statuses).containsOnly(WriteStatus.SAVED);
+    assertThat(statuses).isSubsetOf(WriteStatus.SAVED, WriteStatus.UNKNOWN);
+    assertSoftly(softly -> softly.assertThat(statuses).containsOnly(WriteStatus.SAVED));
   }
 }

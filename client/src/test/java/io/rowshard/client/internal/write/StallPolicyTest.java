@@ -3,6 +3,7 @@ package io.rowshard.client.internal.write;
 import static io.rowshard.client.internal.write.WriteFixture.countRows;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.client.OverflowPolicy;
 import java.util.List;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The buffer holds 100 rows. Its timeouts are 0.4 s when it fills, and then 2 s. */
 class StallPolicyTest {
@@ -66,6 +69,22 @@ class StallPolicyTest {
   @CsvSource({"2, 100", "3, 110", "5, 150", "8, 180", "10, 200", "12, 240"})
   void sentRowsBeyondHalfOfTheBufferExtendItUpToTwiceItsSize(
       int serverCount, int expectedRowCount) {
+    assertThat(measureCapacityWithStalledServers(serverCount)).isEqualTo(expectedRowCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Unanswered rows cannot fail, and healthy ranges get space beside them",
+      withExceptions = MultipleFailuresError.class)
+  void sentRowsExtendTheBufferByAtMostHalf() {
+    int rowCount = measureCapacityWithStalledServers(8);
+
+    assertThat(rowCount).isBetween(150, 180);
+    assertSoftly(softly -> softly.assertThat(rowCount).isEqualTo(150));
+  }
+
+  /** Returns the number of rows that the buffer admits. */
+  private int measureCapacityWithStalledServers(int serverCount) {
     for (int i = 0; i < serverCount; i++) {
       RangeQueue range = fixture.createRange(fixture.createServer(), 20);
       fixture.startCall(range.server);
@@ -80,7 +99,7 @@ class StallPolicyTest {
     while (buffer.add(WriteFixture.createWrite(), false) == WriteBuffer.Admission.ACCEPTED) {
       rowCount++;
     }
-    assertThat(rowCount).isEqualTo(expectedRowCount);
+    return rowCount;
   }
 
   @Test
