@@ -10,11 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.rowshard.runtime.Address;
 import io.rowshard.runtime.NettyRuntime;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,18 +41,8 @@ class BlockingCallbackTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    Address address;
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = new Address("127.0.0.1", probe.getLocalPort());
-    }
-    runtime.call(
-        () -> {
-          FakeCluster cluster = new FakeCluster();
-          cluster.addServer(runtime.getEventLoop(), runtime.createNetwork(), address);
-          cluster.createTable("t");
-          return address;
-        });
-    config = ClientConfig.builder().bootstrapServers(address.toString()).linger(ofMillis(1));
+    String serverAddress = new FakeCluster().startOnLoopback(runtime);
+    config = ClientConfig.builder().bootstrapServers(serverAddress).linger(ofMillis(1));
   }
 
   @AfterEach

@@ -20,7 +20,11 @@ import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.NettyRuntime;
 import io.rowshard.runtime.Network;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -66,6 +70,20 @@ final class FakeCluster {
     servers.add(server);
     publish(MapUpdate.newBuilder().addServers(describeServer(server, true)));
     return server;
+  }
+
+  /** Starts one server with table "t" on a real socket, and returns its address. */
+  String startOnLoopback(NettyRuntime runtime, String... splitKeys) throws IOException {
+    Address address;
+    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", probe.getLocalPort());
+    }
+    return runtime.call(
+        () -> {
+          addServer(runtime.getEventLoop(), runtime.createNetwork(), address);
+          createTable("t", splitKeys);
+          return address.toString();
+        });
   }
 
   /** Creates a table whose range {@code i} is on server {@code i}, modulo the server count. */

@@ -9,12 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.rowshard.runtime.Address;
 import io.rowshard.runtime.NettyRuntime;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,7 +24,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class RowWriterTest {
   private final NettyRuntime runtime = NettyRuntime.create("fake-server", NettyRuntime::halt);
-  private final FakeCluster cluster = new FakeCluster();
   private final Mutation failing = createFailingWrite();
   private ClientConfig.Builder config;
   private RowshardClient client;
@@ -35,17 +31,8 @@ final class RowWriterTest {
 
   @BeforeEach
   void connect() throws IOException {
-    Address address;
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = new Address("127.0.0.1", probe.getLocalPort());
-    }
-    runtime.call(
-        () -> {
-          cluster.addServer(runtime.getEventLoop(), runtime.createNetwork(), address);
-          cluster.createTable("t");
-          return address;
-        });
-    config = ClientConfig.builder().bootstrapServers(address.toString()).linger(ofMillis(1));
+    String serverAddress = new FakeCluster().startOnLoopback(runtime);
+    config = ClientConfig.builder().bootstrapServers(serverAddress).linger(ofMillis(1));
     client = RowshardClient.connect(config.build());
     writer = client.createWriter();
   }
@@ -179,7 +166,7 @@ final class RowWriterTest {
 
   @Test
   void thrownFailureIsReleased() {
-    var unused = new WeakReference<>(writer.write(failing));
+    awaitOutcome(writer.write(failing));
     var failure =
         new WeakReference<>(
             catchThrowableOfType(FlushException.class, writer::flush).getFailures().get(0));

@@ -23,12 +23,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.rowshard.protocol.client.WriteOutcome;
-import io.rowshard.runtime.Address;
 import io.rowshard.runtime.NettyRuntime;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,17 +67,7 @@ class RowshardClientTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    Address address;
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = new Address("127.0.0.1", probe.getLocalPort());
-    }
-    runtime.call(
-        () -> {
-          cluster.addServer(runtime.getEventLoop(), runtime.createNetwork(), address);
-          cluster.createTable("t", "b", "c");
-          return address;
-        });
-    serverAddress = address.toString();
+    serverAddress = cluster.startOnLoopback(runtime, "b", "c");
     config = ClientConfig.builder().bootstrapServers(serverAddress).linger(ofMillis(1));
   }
 

@@ -43,7 +43,7 @@ public final class CallbackDispatcher {
   private final EventLoop loop;
   private final Executor workers;
   private final Runnable publishTask = this::publishBatch;
-  private final Runnable workerTask = () -> deliverAll(/* isWorkerThread= */ true);
+  private final Runnable workerTask = this::runWorker;
   private final Consumer<Thread> workerRegistration = this::registerWorker;
 
   // Guarded by this.
@@ -277,6 +277,10 @@ public final class CallbackDispatcher {
 
   private synchronized long getTakenCount() {
     return takenCount;
+  }
+
+  private void runWorker() {
+    deliverAll(/* isWorkerThread= */ true);
   }
 
   private void deliverAll(boolean isWorkerThread) {

@@ -353,7 +353,6 @@ public final class ClientCore {
     }
     write.callerExpiryNanos = expiryNanos;
     write.batch = batch;
-    write.writerQueue = owner.pendingWrites;
     return deduplicator.submitWrite(write, batch, mutation, mayExceedCapacity);
   }
 

@@ -59,8 +59,7 @@ public final class FailureLog {
   private final MetricCounters counters;
   private final CallbackDispatcher dispatcher;
   private final @Nullable Consumer<WriteException> listener;
-  private final Consumer<Integer> listenerDepthChange =
-      delta -> getThreadState().listenerDepth += delta;
+  private final Consumer<Integer> listenerDepthChange = this::addListenerDepth;
 
   /** A writer without a retained failure is not referenced, so it needs no close. */
   private final Set<FailureStore> nonEmptyStores =
@@ -181,6 +180,10 @@ public final class FailureLog {
 
   private ThreadState getThreadState() {
     return requireNonNull(threadState.get().get());
+  }
+
+  private void addListenerDepth(int delta) {
+    getThreadState().listenerDepth += delta;
   }
 
   private synchronized ThreadState registerThread() {

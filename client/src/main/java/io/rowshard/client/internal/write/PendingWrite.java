@@ -38,17 +38,17 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** For a resolve, the write that it asks about. */
   final @Nullable UnknownWrite resolveTarget;
 
-  /** Determines the flush that reports a failure. Null for a resolve, and once that is recorded. */
+  /** Determines the flush that reports a failure. Null for a resolve, and once finished. */
   public @Nullable Batch batch;
 
   /** Set if this writes a failure's mutation. Null once finished. */
   public @Nullable Repetition repetition;
 
-  /** Set if a {@code RowWriter} made this write. Null once finished. */
-  public @Nullable WriterQueue writerQueue;
-
   /** Whether the failure is counted, and its listener call is queued. */
   boolean isFailureAnnounced;
+
+  /** Whether the failure is retained for the flush of {@link #batch}. */
+  boolean isFailureRetained;
 
   long sequence;
   long enqueueNanos;
@@ -84,7 +84,7 @@ public final class PendingWrite extends Completion<WriteResult> {
   @Nullable PendingWrite nextInRange;
   @Nullable RangeQueue queue;
 
-  /** Neighbors in {@link #writerQueue}. */
+  /** Neighbors in {@link #getWriterQueue}. */
   @Nullable PendingWrite previousInWriter;
 
   @Nullable PendingWrite nextInWriter;
@@ -117,6 +117,11 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Returns a copy of the mutation as it was written. The user may have reused its arrays. */
   Mutation getMutation() {
     return compoundMutation != null ? compoundMutation : RowDecoder.decodeMutation(table, encoding);
+  }
+
+  /** Returns null unless a {@code RowWriter} made this write and it is pending. */
+  @Nullable WriterQueue getWriterQueue() {
+    return batch == null ? null : batch.owner().pendingWrites;
   }
 
   public boolean isReadModifyWrite() {
@@ -173,7 +178,6 @@ public final class PendingWrite extends Completion<WriteResult> {
     mutationIdentity = null;
     compoundMutation = null;
     batch = null;
-    writerQueue = null;
     repetition = null;
     encoding = RELEASED;
   }

@@ -139,8 +139,9 @@ final class WriteLedger {
       newest.next = write;
     }
     newest = write;
-    if (write.writerQueue != null) {
-      write.writerQueue.addWrite(write);
+    WriterQueue writerQueue = write.getWriterQueue();
+    if (writerQueue != null) {
+      writerQueue.addWrite(write);
     }
   }
 
@@ -270,13 +271,13 @@ final class WriteLedger {
     if (write.repetition != null) {
       write.repetition.publishOutcome(dispatcher);
     }
-    if (write.getDecidedFailure() instanceof WriteException failure && write.batch != null) {
+    if (write.getDecidedFailure() instanceof WriteException failure && !write.isFailureRetained) {
       if (!write.isFailureAnnounced) {
         failureLog.announceFailure(failure);
         write.isFailureAnnounced = true;
       }
-      FailureLog.retainFailure(failure, write.batch);
-      write.batch = null;
+      FailureLog.retainFailure(failure, requireNonNull(write.batch));
+      write.isFailureRetained = true;
     }
     dispatcher.dispatch(write);
     remove(write);
@@ -323,7 +324,7 @@ final class WriteLedger {
     write.next = null;
     hasUnansweredAttempt |= write.unansweredCount > 0;
     releasedBytes += write.getSizeBytes();
-    WriterQueue writerQueue = write.writerQueue;
+    WriterQueue writerQueue = write.getWriterQueue();
     write.markFinished();
     if (writerQueue != null) {
       writerQueue.removeWrite(write);
