@@ -16,6 +16,32 @@ reads on its peer port, and recovery then stored its rows for good.
 
 It is a `Network` decorator, like TLS, so no caller changed, and a component that bypasses it reaches nobody. The three ID fields are gone.
 
+## The wrong node of the right cluster
+
+Two servers restarted with each other's IP address. A client's cached DNS answers led it to the wrong ones, which refused its rows as another owner's.
+The connections stayed healthy, so they were never opened again, and 40% of the writes failed for good.
+
+| Option | Result |
+|---|---|
+| Name the server ID | A coordinator has none, a server learns its own only at registration, and every caller would have to pass one. Not built. |
+| Each end names itself, and the caller compares | The wrong node would have served the requests that follow the handshake. Not built. |
+| The caller names the address that it dialed, and the receiver decides (chosen) | No caller changed. Only bootstrap addresses are exempt, until the map lists them. |
+
+The failure counts as unreachable and not as refused, because a refusal evicts a server at once. Coordinators refuse only each other's addresses, since
+the manual never required one spelling of `coordinators` on all nodes.
+
+ZooKeeper attributes a vote to the member that it dialed, so one member's vote could count twice. Each election message already named its sender, which is now
+compared. The quorum protocol names no leader, but each leader proposes epochs from its own residue classes, so a follower checks the epoch. Neither needed a new field.
+
+A library cannot change the JVM's DNS cache, so a default client still waited 25 s in the swap, without a failed write. A resolver of our own would ignore
+the system's name service settings. Publishing IP addresses in the map as hints would be safe with this handshake, and is the next thing to try.
+
+## Port probes
+
+ZooKeeper logged a stack trace for each probe of the quorum port, counted idle probes as connected followers, took `GET /hea` for a member ID, and let 20 idle probes
+fill the pool that opens election connections. Turning its loggers off would have fixed only the first. `CallerFilter` reads the first bytes on the connection's own thread,
+and ZooKeeper sees only other members. It first expected election protocol 1, and no quorum formed: an embedded member sends 2.
+
 ## Traps
 
 - A new client opens two connections before it knows its cluster. One answers with a map, and a write leaves on the other, which was admitted
