@@ -200,8 +200,11 @@ final class FaultProxy implements AutoCloseable {
       CompletableFuture.allOf(senderName, receiverName).thenRunAsync(this::forwardDueChunks, group);
     }
 
+    /** A caller that closed its connection before it was identified can be on any link. */
     boolean matches(LinkFilter links) {
-      return links.test(senderName.join(), receiverName.join());
+      String sender = senderName.join();
+      String receiver = receiverName.join();
+      return sender.isEmpty() || receiver.isEmpty() || links.test(sender, receiver);
     }
 
     @Override

@@ -89,7 +89,7 @@ final class InjectedBugTest {
     assertThat(seed)
         .as("a seed that reports one of %s with bug=%s", expectedKinds, bug)
         .isPresent();
-    System.out.printf("Caught by seed: %s=%d%n", bug, seed.getAsLong());
+    System.out.println("Caught by seed: " + bug + "=" + seed.getAsLong());
     CORRECT_RUNNER.runSeed(seed.getAsLong(), faults);
   }
 
