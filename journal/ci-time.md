@@ -16,5 +16,33 @@ Whole runs of `.ci/run` on 32 shared cores. Their commits and loads differ, so t
 | `c903d366` | Default | 50 to 115 | 40.6 | 30.6 | not recorded |
 | `b80f1d3d` | C1 only | 20 to 85 | 23.5 | 14.4 | 114 |
 
-Not tried: `testing` starts only after the tests of `coordinator` and `cli`, 3 minutes each, which could run beside it. `InjectedBugTest` takes 10 minutes,
-and its slowest bug 6. Faults that expose the slowest bugs in fewer seeds would shorten it.
+## Concurrent jobs
+
+Commit `1a56ca9f` took 25 minutes on five of 32 cores, because Maven starts a module only after the tests of its dependencies. Run at once on a busy machine, the parts took:
+
+| Tests | Elapsed seconds | CPU seconds |
+|---|---|---|
+| Simulation, on 16 threads | 832 | 6,037 |
+| Real processes of `testing` | 370 | 1,335 |
+| `cli` | 390 | 577 |
+| `coordinator` | 302 | 189 |
+| `hbase` | 256 | 375 |
+| `storage` | 225 | 245 |
+| `client` | 162 | 143 |
+| Each other module | at most 81 | at most 97 |
+
+`InjectedBugTest` was 59% of the test time of `testing`, and its slowest bug took 469 s.
+
+| Option | Result |
+|---|---|
+| One build with more threads and Surefire forks | Not built. The modules still wait for each other, and a failure skips the dependents. |
+| `mvn install`, then one Maven for each module | Rejected, because it changes the user's repository. `compile surefire:test` with all writing goals skipped finds the other modules' classes. |
+| A block of ports for each job | Rejected. Several tests probe for a free port, and the upgrade fixtures have fixed ones. A network namespace covers all. |
+| GNU Parallel | Not needed. `xargs -P` and a log file for each job suffice. |
+| `nice` for the simulation | No effect on nodes. Linux's autogroups divide the cores among sessions, and each node starts one. The load generator shared one node's share with all Maven JVMs, and reported outcomes 4 s late. Each job now has its own session. |
+| C1 only in the fault scenarios | `KILL_SERVER` took 78 CPU seconds instead of 139, and `PAUSE_SERVER` 59 instead of 118, in one run each. Chosen, with 1,000 requests per second instead of 3,000. `FaultSuiteTest` keeps the default JIT. |
+| Known seeds and parallel batches in `InjectedBugTest` | Chosen. Most bugs are caught by seed 1 or 2, so their cost is one simulation with a cold JIT and one without the bug. The gain was not measured. |
+
+The first whole run shared the machine with other builds, at load averages of 100 to 200. Its jobs of real processes ended after 16 minutes, and it exposed [a bug of the proxy](bug-proxy-forwards-unidentified-callers.md).
+
+The jobs need about 200 CPU minutes in all, by the sum of these runs. Two cores would thus take 100 minutes, unless their JVMs need less CPU time than those of a saturated machine. That was not measured.

@@ -20,3 +20,14 @@ A model wrote these tests from the known issues. Each is marked `@ExpectedToFail
 
 A client once learned of a failover 8 s late after a disk fault. With failed and hung disks, and idle, new and backlogged clients, no simulated client needed more
 than 2.4 s to find the next owner. That fits the 2 s for which [a server without a log holds a poll](bug-evicted-server-holds-map-polls.md). `DiskFailoverScenarioTest` keeps the attempt.
+
+## Specific failures and restored limits
+
+Many of these tests expected any `AssertionError`, or any error of a call, so a lost write would have passed them. Each now asserts first that the outcome is correct or the known one.
+Pioneer's annotation matches only an exception's type, so a soft assertion marks the known failure.
+
+| Limit | Result |
+|---|---|
+| `UnknownServerTest`, with the default retry cycle | Restored. It leaves the test 1.75 s of slack. |
+| `StallPolicyTest`, 1.5 buffers | Missed: eight silent servers give 1.8. That is now an expected failure beside the exact figures. |
+| `IsolationChecker`, 0.25 s | Met with the default timeouts, by each lasting fault on one or two servers, in at most 160 ms. Scripted tests now require it. None of 200 checks in 360 random seeds missed it. But with `lateLogNanos` of 50 ms, which those seeds can choose, two paused servers gave 263 ms. Random seeds thus keep 4.6 s, and count `check.isolation.missed_target`. |

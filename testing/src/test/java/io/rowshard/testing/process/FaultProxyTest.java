@@ -26,7 +26,8 @@ final class FaultProxyTest {
         caller.getOutputStream().write(7);
 
         target.setSoTimeout(2_000);
-        assertThatThrownBy(target.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+        assertThatThrownBy(target.getInputStream()::read)
+            .isInstanceOf(SocketTimeoutException.class);
         proxy.heal();
         target.setSoTimeout(60_000);
         assertThat(target.getInputStream().read()).isEqualTo(7);
