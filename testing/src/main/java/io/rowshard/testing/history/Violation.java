@@ -63,6 +63,8 @@ public record Violation(Kind kind, String description) {
      * rack.
      */
     FALSE_HEALTH("I16"),
+    /** A node stored what the previous release cannot read, before the upgrade was finalized. */
+    EARLY_FORMAT("U1"),
     /** One step of an event loop did too much work. */
     LONG_STEP("I17");
 

@@ -1,5 +1,6 @@
 package io.rowshard.testing.simulation;
 
+import java.util.EnumSet;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
@@ -26,7 +27,8 @@ final class Administrator {
     FLUSH,
     DRAIN,
     DECOMMISSION,
-    ADD_SERVER
+    ADD_SERVER,
+    FINALIZE_UPGRADE
   }
 
   private final SimulatedCluster cluster;
@@ -66,13 +68,20 @@ final class Administrator {
 
   /** Schedules up to {@code maxCount} commands, of a random subset of the kinds. */
   void scheduleCommands(Duration period, int maxCount) {
-    List<Command> commands = choices.chooseSubset(List.of(Command.values()), 0.5);
+    if (!cluster.isFinalized() && choices.isChosen(0.7)) {
+      scheduleCommand(period, Command.FINALIZE_UPGRADE);
+    }
+    List<Command> commands =
+        choices.chooseSubset(List.copyOf(EnumSet.complementOf(EnumSet.of(Command.FINALIZE_UPGRADE))), 0.5);
     int count = commands.isEmpty() ? 0 : choices.chooseInt(1, maxCount);
     for (int index = 0; index < count; index++) {
-      Command command = choices.chooseElement(commands);
-      Duration delay = Duration.ofNanos(choices.random().nextLong(period.toNanos()));
-      cluster.getSimulation().schedule(delay, () -> runCommand(command));
+      scheduleCommand(period, choices.chooseElement(commands));
     }
+  }
+
+  private void scheduleCommand(Duration period, Command command) {
+    Duration delay = Duration.ofNanos(choices.random().nextLong(period.toNanos()));
+    cluster.getSimulation().schedule(delay, () -> runCommand(command));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every outcome.
@@ -119,6 +128,7 @@ final class Administrator {
           admin
               .decommissionServer(SimulatedCluster.getClientAddress(decommissionTarget))
               .thenRun(decommissionTarget::retire);
+      case FINALIZE_UPGRADE -> admin.finalizeUpgrade();
       case ADD_SERVER -> CompletableFuture.completedFuture(cluster.addServer(""));
     };
   }

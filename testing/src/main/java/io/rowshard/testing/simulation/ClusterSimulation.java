@@ -174,6 +174,10 @@ public final class ClusterSimulation {
     } else if (choices.isChosen(0.5)) {
       verifyIsolation(/* faultCount= */ 2);
     }
+    if (!cluster.isFinalized()) {
+      cluster.getCounts().increment("check.unfinalized_upgrade");
+      cluster.verifyPreviousFormats();
+    }
     cluster.verifyStepsAreBounded(cluster.getTimeSlice().plus(MAX_SLICE_OVERRUN));
     cluster.getCounts().add("simulation.events", simulation.getEventCount());
     cluster.getCounts().add("simulation.millis", simulation.getNowNanos() / 1_000_000);

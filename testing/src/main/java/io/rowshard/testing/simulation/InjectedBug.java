@@ -61,6 +61,9 @@ enum InjectedBug {
   NO_FILE_ID_FLOOR,
   COORDINATOR_REPLY_BEFORE_COMMIT,
   NO_CLUSTER_CHECK,
+  NEW_REDO_BEFORE_FINALIZATION,
+  NEW_IDENTITY_BEFORE_FINALIZATION,
+  NEW_METADATA_BEFORE_FINALIZATION,
   NO_NODE_CHECK,
   TABLE_CHANGE_NOT_AWAITED,
   CLOCK_VOTE_AMONG_RESPONDERS,
@@ -286,6 +289,13 @@ enum InjectedBug {
               "storeResult",
               "getMissingFileIdsList",
               "$_ = java.util.Collections.emptyList();");
+      case NEW_REDO_BEFORE_FINALIZATION ->
+          replaceUses("storage.RedoRecord", "clear", "appendByte", "$_ = $proceed(4);");
+      case NEW_IDENTITY_BEFORE_FINALIZATION ->
+          replaceUses(
+              "coordinator.service.WatchService", "sendResponse", "getNumber", "$_ = 2;");
+      case NEW_METADATA_BEFORE_FINALIZATION ->
+          prependCode("coordinator.metadata.Metadata", "raiseFormatVersion", "$1 = 5;");
       case NO_FILE_ID_FLOOR ->
           replaceUses(
               "coordinator.metadata.Metadata",

@@ -1,5 +1,6 @@
 package io.rowshard.testing.simulation;
 
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.runtime.Disk;
@@ -50,7 +51,8 @@ final class RandomSettings {
         .balanceIntervalNanos(choices.chooseNanos(300, 2_000))
         .commitIntervalNanos(choices.chooseNanos(1, 100))
         .openTimeoutNanos(choices.chooseNanos(100, 5_000))
-        .mapBytesPerSecond(choices.chooseInt(1, 64 << 10));
+        .mapBytesPerSecond(choices.chooseInt(1, 64 << 10))
+        .initialClusterVersion(choices.isChosen(0.3) ? ClusterVersion.V1 : ClusterVersion.LATEST);
   }
 
   private static void configureServer(

@@ -4,6 +4,7 @@ import static io.rowshard.testing.history.ViolationError.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.rowshard.protocol.ClusterVersion;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
@@ -366,8 +367,26 @@ final class SimulatedCluster {
     return node;
   }
 
+  boolean isFinalized() {
+    return metadata.getClusterVersion() == ClusterVersion.LATEST;
+  }
+
+  /** Verifies the servers' present files. Others were verified at their deletion. */
+  void verifyPreviousFormats() {
+    for (Node server : servers) {
+      SimulatedMachine machine = server.getMachine();
+      machine.getDisk().listFiles().forEach(name -> PreviousFormatChecker.verifyFile(machine, name));
+    }
+  }
+
   private void inspectCommit(List<Write> writes) {
+    boolean wasFinalized = isFinalized();
     metadata.applyCommit(writes);
+    if (!isFinalized()) {
+      writes.forEach(PreviousFormatChecker::verifyWrite);
+    } else if (!wasFinalized) {
+      verifyPreviousFormats();
+    }
     checkInvariant(
         invalidCommitCounters.stream().allMatch(counter -> counter.count() == 0),
         Kind.INVALID_METADATA,
@@ -380,6 +399,9 @@ final class SimulatedCluster {
         && ReplicaFiles.isReplica(fileName)) {
       try {
         metadata.recordDeletion(ReplicaFiles.parseReplica(machine, fileName));
+        if (!isFinalized() && machine.getDisk().listFiles().contains(fileName)) {
+          PreviousFormatChecker.verifyFile(machine, fileName);
+        }
       } catch (ViolationError e) {
         simulation.fail(String.valueOf(e.getMessage()), e);
       }

@@ -8,6 +8,7 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.rowshard.client.internal.ClientCore;
 import com.google.common.primitives.Bytes;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
@@ -193,6 +194,22 @@ final class AcceptedLossScenarioTest {
         .map(write -> scenario.awaitFailure(write).getCode())
         .containsOnly(ErrorCode.REPAIR_PENDING);
     assertThat(scenario.readRow().getLong("count")).isEqualTo(111);
+  }
+
+  @Test
+  void olderClientIsRefusedWithTheCauseAndSavesItsLaterWrites() {
+    scenario.save(createIncrement(1));
+    loseRunBeforeIncrement(10);
+    ClientCore client = OlderClient.create(scenario);
+
+    CompletableFuture<WriteResult> keyed = client.write(createIncrementWithoutEventTime(TABLE, "event"));
+    CompletableFuture<WriteResult> later = client.write(createIncrement(100));
+
+    assertThat(scenario.awaitFailure(keyed))
+        .returns(ErrorCode.REFUSED, WriteException::getCode)
+        .returns(WriteStatus.NOT_APPLIED, WriteException::getStatus)
+        .hasMessageContaining("repair");
+    assertThat(simulation.await(later).getLong("count")).isEqualTo(111);
   }
 
   @Test

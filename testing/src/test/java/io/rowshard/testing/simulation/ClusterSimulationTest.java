@@ -23,6 +23,8 @@ final class ClusterSimulationTest {
   private static final List<String> RECOVERY_PATHS =
       List.of(
           "check.isolation.fault_count_2",
+          "check.unfinalized_upgrade",
+          "command.finalize_upgrade",
           "history.purges.verified",
           "history.writes.not_applied",
           "history.writes.overflowed",
