@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.util.HashMap;
@@ -33,6 +34,9 @@ final class InMemoryMetadata {
 
   /** The last version that the coordinator with index 2 can sync. */
   long maxSyncedVersion = Long.MAX_VALUE;
+
+  /** The highest cluster version that the coordinator with index 2 supports. */
+  ClusterVersion lastMemberVersion = ClusterVersion.LATEST;
 
   private MemoryTerm currentTerm;
 
@@ -117,6 +121,11 @@ final class InMemoryMetadata {
     @Override
     public List<Integer> listLaggingMembers(long startVersion) {
       return Math.min(version, maxSyncedVersion) > startVersion ? List.of() : List.of(2);
+    }
+
+    @Override
+    public int getMaxClusterVersion(int index) {
+      return (index == 2 ? lastMemberVersion : ClusterVersion.LATEST).getNumber();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.rowshard.coordinator.metadata;
 
 import com.google.protobuf.ByteString;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.ElectionStatus;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,11 @@ public interface MetadataStore {
     /** Returns the missing members, and those that have synced no batch after {@code version}. */
     default List<Integer> listLaggingMembers(long version) {
       return listMissingMembers();
+    }
+
+    /** Returns the highest cluster version that a coordinator has last announced, or 0 if none. */
+    default int getMaxClusterVersion(int index) {
+      return ClusterVersion.LATEST.getNumber();
     }
 
     /** Ends this term, so that any coordinator may acquire the next one. Idempotent. */

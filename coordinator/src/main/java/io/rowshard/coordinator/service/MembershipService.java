@@ -86,7 +86,7 @@ public final class MembershipService {
   public void handleRegister(RegisterRequest request, Responder<RegisterResponse> responder) {
     String refusal = ClusterUpgrade.findRegistrationRefusal(metadata, request.getServer());
     if (refusal != null) {
-      committer.failAfterCommit(responder, new RpcException(Code.PERMISSION_DENIED, refusal));
+      committer.failAfterCommit(responder, new RpcException(Code.INVALID_ARGUMENT, refusal));
       return;
     }
     Server server = metadata.getServer(request.getServer().getClientAddress());

@@ -153,11 +153,14 @@ final class DurableSnapLog extends FileTxnSnapLog {
     return snapshot;
   }
 
-  private static void verifyReceivedTree(DataTree tree) {
+  private void verifyReceivedTree(DataTree tree) {
     try {
       MetadataDigest.verifyNodes(new MetadataTree(tree).readNodes());
     } catch (DamagedMetadataException e) {
       LOG.error("Refusing the leader's copy of the metadata: {}", e.getMessage());
+      throw e;
+    } catch (UnsupportedOperationException e) {
+      failureHandler.accept(new IOException("cannot read the leader's copy: " + e.getMessage(), e));
       throw e;
     }
   }

@@ -3,6 +3,7 @@ package io.rowshard.coordinator.zookeeper;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.ElectionMessage;
 import io.rowshard.protocol.proto.MemberSummary;
 import java.io.BufferedInputStream;
@@ -29,7 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends a {@link MemberSummary} with each election message, and discards the messages of members
- * that hold another cluster's metadata. Such a member never learns of a leader, and gets no vote.
+ * that hold another cluster's metadata, or whose release lacks the cluster version. Such a member
+ * never learns of a leader, and gets no vote.
  *
  * <p>It also keeps a leader that cannot lead out of the election: one that has resigned sends
  * nothing, and the messages of one that this member has just lost are delayed.
@@ -161,7 +163,9 @@ final class ElectionTransport extends QuorumCnxManager {
     ElectionMessage message =
         ElectionMessage.newBuilder()
             .setSenderId(peer.getMyId())
-            .setSummary(peer.getSummary())
+            .setSummary(
+                peer.getSummary().toBuilder()
+                    .setMaxClusterVersion(ClusterVersion.LATEST.getNumber()))
             .setNotification(notification)
             .build();
     super.toSend(memberId, ByteBuffer.wrap(message.toByteArray()));
@@ -226,6 +230,19 @@ final class ElectionTransport extends QuorumCnxManager {
     MemberSummary own = peer.getSummary();
     MemberSummary sender = message.getSummary();
     MemberSummary previous = peerSummaries.put(senderId, sender);
+    ClusterVersion supported = ClusterVersion.fromNumber(sender.getMaxClusterVersion());
+    if (!supported.isAtLeast(ClusterVersion.fromNumber(own.getClusterVersion()))) {
+      if (!sender.equals(previous)) {
+        LOG.error(
+            "Ignoring the coordinator with index={}: the cluster has been finalized at cluster"
+                + " version {}, but its release supports only version {}; start it with the newer"
+                + " release",
+            senderId - 1,
+            own.getClusterVersion(),
+            supported.getNumber());
+      }
+      return false;
+    }
     boolean hasNotification = !message.getNotification().isEmpty();
     if (!own.getClusterIdCommitted()
         || !sender.getClusterIdCommitted()

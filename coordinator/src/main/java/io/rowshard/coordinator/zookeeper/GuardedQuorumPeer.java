@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.protocol.proto.MemberSummary;
 import io.rowshard.runtime.EventLoop;
@@ -153,6 +154,17 @@ final class GuardedQuorumPeer extends QuorumPeer {
       }
     }
     return status.build();
+  }
+
+  /** A process sends its summary before it can join, so this describes the one that follows. */
+  int getMaxClusterVersion(long memberId) {
+    if (memberId == getMyId()) {
+      return ClusterVersion.LATEST.getNumber();
+    }
+    MemberSummary member = peerSummaries.get(memberId);
+    return member == null
+        ? 0
+        : ClusterVersion.fromNumber(member.getMaxClusterVersion()).getNumber();
   }
 
   VerifiedDatabase getDatabase() {

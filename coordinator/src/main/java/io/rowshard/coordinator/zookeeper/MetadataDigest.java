@@ -8,6 +8,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.rowshard.coordinator.metadata.MetadataKeys;
+import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.proto.ClusterRecord;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.nio.ByteBuffer;
@@ -27,13 +31,16 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * digest:  formatVersion:u8  nodeCount:i32  sum:i64
  * </pre>
+ *
+ * <p>{@code formatVersion} is the {@link ClusterVersion}. A coordinator checks it when it reads its
+ * directory and before it stores the leader's snapshot, so an older release uses neither.
  */
 final class MetadataDigest {
-  static final byte FORMAT_VERSION = 1;
   private static final int ENCODED_BYTES = 1 + Integer.BYTES + Long.BYTES;
 
   private final Object2LongMap<String> hashes;
   private long sum;
+  private ClusterVersion clusterVersion = ClusterVersion.V1;
 
   private MetadataDigest(int expectedNodeCount) {
     hashes = new Object2LongOpenHashMap<>(expectedNodeCount);
@@ -56,11 +63,13 @@ final class MetadataDigest {
       if (nodes.containsKey(EPOCHS) || (version != null && version.length > 0)) {
         throw new DamagedMetadataException("the committed digest is missing");
       }
-    } else if (stored.length > 0 && stored[0] != FORMAT_VERSION) {
+    } else if (stored.length > 0 && stored[0] != ClusterVersion.fromNumber(stored[0]).getNumber()) {
       throw new UnsupportedOperationException(
-          "the metadata digest has format version %d, expected %d"
-              .formatted(stored[0], FORMAT_VERSION));
-    } else if (!Arrays.equals(stored, digest.encode())) {
+          "the metadata digest has format version %d, but this release supports only cluster versions up to %d; start a newer release"
+              .formatted(stored[0], ClusterVersion.LATEST.getNumber()));
+    } else if (stored.length != ENCODED_BYTES
+        // An older release that completes a staged finalization does not raise the format.
+        || !Arrays.equals(stored, 1, ENCODED_BYTES, digest.encode(), 1, ENCODED_BYTES)) {
       HexFormat hex = HexFormat.of();
       throw new DamagedMetadataException(
           "the records have digest=%s, but digest=%s was committed with them"
@@ -77,8 +86,19 @@ final class MetadataDigest {
     } else {
       long hash = hashBytes(Bytes.concat(name.getBytes(UTF_8), Longs.toByteArray(hashBytes(data))));
       sum += hash - hashes.put(name, hash);
+      if (name.equals(MetadataKeys.CLUSTER)) {
+        clusterVersion = readClusterVersion(data);
+      }
     }
     return existed;
+  }
+
+  private static ClusterVersion readClusterVersion(byte[] record) {
+    try {
+      return ClusterVersion.fromNumber(ClusterRecord.parseFrom(record).getClusterVersion());
+    } catch (InvalidProtocolBufferException e) {
+      throw new DamagedMetadataException("the cluster record is invalid: " + e);
+    }
   }
 
   private static long hashBytes(byte[] bytes) {
@@ -87,7 +107,7 @@ final class MetadataDigest {
 
   byte[] encode() {
     return ByteBuffer.allocate(ENCODED_BYTES)
-        .put(FORMAT_VERSION)
+        .put((byte) clusterVersion.getNumber())
         .putInt(hashes.size())
         .putLong(sum)
         .array();

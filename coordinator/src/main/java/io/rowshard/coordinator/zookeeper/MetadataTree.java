@@ -104,9 +104,11 @@ final class MetadataTree {
     try {
       byte[] cluster = readNode(MetadataKeys.CLUSTER);
       if (cluster != null) {
+        ClusterRecord record = ClusterRecord.parseFrom(cluster);
         // A session proposes a transaction only after its previous one has committed.
         summary
-            .setClusterId(ClusterRecord.parseFrom(cluster).getClusterId())
+            .setClusterId(record.getClusterId())
+            .setClusterVersion(record.getClusterVersion())
             .setClusterIdCommitted(
                 tree.lastProcessedZxid > readStat(MetadataKeys.CLUSTER).getCzxid());
       }

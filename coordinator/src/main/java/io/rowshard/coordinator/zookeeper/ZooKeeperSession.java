@@ -39,8 +39,7 @@ import org.jspecify.annotations.Nullable;
  * marker node commits it, and the chunks are then applied by this term or by the next.
  */
 final class ZooKeeperSession {
-  private static final Write VERSION_WRITE =
-      createWrite(VERSION, new byte[] {MetadataDigest.FORMAT_VERSION});
+  private static final Write VERSION_WRITE = createWrite(VERSION, new byte[] {1});
   private static final byte[] NO_DATA = {};
   private static final int ANY_VERSION = -1;
 

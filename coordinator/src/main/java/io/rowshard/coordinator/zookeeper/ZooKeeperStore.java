@@ -327,6 +327,11 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
     }
 
     @Override
+    public int getMaxClusterVersion(int index) {
+      return peer.getMaxClusterVersion(index + 1);
+    }
+
+    @Override
     public void close() {
       if (!closed) {
         executor.execute(this::closeSession);

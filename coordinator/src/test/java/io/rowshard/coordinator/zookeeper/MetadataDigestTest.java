@@ -3,6 +3,8 @@ package io.rowshard.coordinator.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rowshard.coordinator.metadata.MetadataKeys;
+import io.rowshard.protocol.proto.ClusterRecord;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
@@ -62,10 +64,21 @@ class MetadataDigestTest {
 
   @Test
   void digestOfALaterVersionIsRefused() {
-    nodes.get(MetadataTree.DIGEST)[0] = 2;
+    nodes.get(MetadataTree.DIGEST)[0] = 3;
     assertThatThrownBy(() -> MetadataDigest.verifyNodes(nodes))
         .isInstanceOf(UnsupportedOperationException.class)
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
+  }
+
+  @Test
+  void formatIsTheClusterVersion() {
+    MetadataDigest digest = MetadataDigest.verifyNodes(nodes);
+    byte[] cluster = ClusterRecord.newBuilder().setClusterVersion(2).build().toByteArray();
+    nodes.put(MetadataKeys.CLUSTER, cluster);
+    digest.updateNode(MetadataKeys.CLUSTER, cluster);
+    nodes.put(MetadataTree.DIGEST, digest.encode());
+
+    assertThat(digest.encode()).startsWith(2).isEqualTo(MetadataDigest.verifyNodes(nodes).encode());
   }
 
   private void assertDamaged() {

@@ -1,6 +1,5 @@
 package io.rowshard.testing.simulation;
 
-import java.util.EnumSet;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
@@ -10,6 +9,7 @@ import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +72,8 @@ final class Administrator {
       scheduleCommand(period, Command.FINALIZE_UPGRADE);
     }
     List<Command> commands =
-        choices.chooseSubset(List.copyOf(EnumSet.complementOf(EnumSet.of(Command.FINALIZE_UPGRADE))), 0.5);
+        choices.chooseSubset(
+            List.copyOf(EnumSet.complementOf(EnumSet.of(Command.FINALIZE_UPGRADE))), 0.5);
     int count = commands.isEmpty() ? 0 : choices.chooseInt(1, maxCount);
     for (int index = 0; index < count; index++) {
       scheduleCommand(period, choices.chooseElement(commands));

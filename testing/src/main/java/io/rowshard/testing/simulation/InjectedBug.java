@@ -292,8 +292,7 @@ enum InjectedBug {
       case NEW_REDO_BEFORE_FINALIZATION ->
           replaceUses("storage.RedoRecord", "clear", "appendByte", "$_ = $proceed(4);");
       case NEW_IDENTITY_BEFORE_FINALIZATION ->
-          replaceUses(
-              "coordinator.service.WatchService", "sendResponse", "getNumber", "$_ = 2;");
+          replaceUses("coordinator.service.WatchService", "sendResponse", "getNumber", "$_ = 2;");
       case NEW_METADATA_BEFORE_FINALIZATION ->
           prependCode("coordinator.metadata.Metadata", "raiseFormatVersion", "$1 = 5;");
       case NO_FILE_ID_FLOOR ->

@@ -92,7 +92,8 @@ final class PreviousFormatChecker {
       checkFormat("the metadata", cluster.getFormatVersion(), MAX_METADATA_FORMAT);
     } else if (record instanceof RangeRecord range) {
       Manifests.listRuns(range.getManifest())
-          .forEach(run -> checkFormat("a run of " + key, run.getSummary().byteAt(0), MAX_RUN_FORMAT));
+          .forEach(
+              run -> checkFormat("a run of " + key, run.getSummary().byteAt(0), MAX_RUN_FORMAT));
     }
   }
 

@@ -1,8 +1,8 @@
 package io.rowshard.testing.simulation;
 
-import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.runtime.Disk;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.server.ServerConfig;

@@ -4,7 +4,6 @@ import static io.rowshard.testing.history.ViolationError.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import io.rowshard.protocol.ClusterVersion;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
@@ -16,6 +15,7 @@ import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.runtime.Address;
 import io.rowshard.server.ServerConfig;
@@ -375,7 +375,10 @@ final class SimulatedCluster {
   void verifyPreviousFormats() {
     for (Node server : servers) {
       SimulatedMachine machine = server.getMachine();
-      machine.getDisk().listFiles().forEach(name -> PreviousFormatChecker.verifyFile(machine, name));
+      machine
+          .getDisk()
+          .listFiles()
+          .forEach(name -> PreviousFormatChecker.verifyFile(machine, name));
     }
   }
 

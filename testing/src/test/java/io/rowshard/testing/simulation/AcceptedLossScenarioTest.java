@@ -8,7 +8,6 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
-import io.rowshard.client.internal.ClientCore;
 import com.google.common.primitives.Bytes;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
@@ -16,6 +15,7 @@ import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
+import io.rowshard.client.internal.ClientCore;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PendingRepairs;
@@ -202,7 +202,8 @@ final class AcceptedLossScenarioTest {
     loseRunBeforeIncrement(10);
     ClientCore client = OlderClient.create(scenario);
 
-    CompletableFuture<WriteResult> keyed = client.write(createIncrementWithoutEventTime(TABLE, "event"));
+    CompletableFuture<WriteResult> keyed =
+        client.write(createIncrementWithoutEventTime(TABLE, "event"));
     CompletableFuture<WriteResult> later = client.write(createIncrement(100));
 
     assertThat(scenario.awaitFailure(keyed))

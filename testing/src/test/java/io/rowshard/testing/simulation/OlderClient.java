@@ -44,7 +44,8 @@ final class OlderClient {
         (proxy, method, arguments) -> {
           if (method.getName().equals("send") && arguments[0] instanceof ByteBuf frame) {
             int index = ByteBufUtil.indexOf(encodeVersion(2), frame);
-            if (index >= 0 && frame.getUnsignedByte(frame.readerIndex() + TAG_OFFSET) == HANDSHAKE_TAG) {
+            if (index >= 0
+                && frame.getUnsignedByte(frame.readerIndex() + TAG_OFFSET) == HANDSHAKE_TAG) {
               frame.setBytes(index, encodeVersion(1));
             }
           }
