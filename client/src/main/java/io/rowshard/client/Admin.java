@@ -131,8 +131,21 @@ public interface Admin {
   /** Moves all ranges off a server and assigns it no more, for example before a restart. */
   void drainServer(String serverAddress);
 
-  /** Lets a drained server take ranges again. */
+  /**
+   * Drains servers that will stop together. Fails with {@link ErrorCode#INVALID_ARGUMENT} and
+   * drains none, unless they are in one rack, two other racks are in service, and no server of
+   * another rack is drained.
+   */
+  void drainServers(String... serverAddresses);
+
+  /**
+   * Lets a drained server take ranges again, and waits until it has about its share. It does not
+   * wait if the server is stopped, its disk is full, or balancing is off.
+   */
   void undrainServer(String serverAddress);
+
+  /** Like {@link #undrainServer}, for several servers at once. */
+  void undrainServers(String... serverAddresses);
 
   /** Moves all ranges and all replicas off a server, so that it can be removed permanently. */
   void decommissionServer(String serverAddress);

@@ -131,6 +131,16 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void drainServers(String... serverAddresses) {
+    Blocking.await(admin.drainServers(serverAddresses));
+  }
+
+  @Override
+  public void undrainServers(String... serverAddresses) {
+    Blocking.await(admin.undrainServers(serverAddresses));
+  }
+
+  @Override
   public void undrainServer(String serverAddress) {
     Blocking.await(admin.undrainServer(serverAddress));
   }

@@ -149,6 +149,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             metadata,
             committer,
             assigner,
+            balancer,
             replicas,
             snapshots,
             purges,

@@ -154,6 +154,7 @@ public final class NodeLauncher {
     try {
       CompletableFuture.completedFuture(server)
           .thenComposeAsync(StorageServer::prepareStop, runtime.getEventLoop())
+          .thenRunAsync(server::closePeerPort, runtime.getEventLoop())
           .orTimeout(STOP_TIMEOUT_SECONDS, SECONDS)
           .join();
       LOG.info("Stopped cleanly");

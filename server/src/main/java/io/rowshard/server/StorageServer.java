@@ -45,6 +45,8 @@ public final class StorageServer {
 
   private final ServerContext context;
   private final Membership membership;
+  private Network.Listener clientListener = () -> {};
+  private Network.Listener peerListener = () -> {};
 
   private StorageServer(ServerContext context, Membership membership) {
     this.context = context;
@@ -223,21 +225,24 @@ public final class StorageServer {
         "Log growth since the oldest unflushed record",
         RangeHost::getUnflushedLogBytes);
 
-    peerRpc.listen(
-        new Address(config.listenHost(), config.peerAddress().port()), Network.MAX_FRAME_BYTES);
+    server.peerListener =
+        peerRpc.listen(
+            new Address(config.listenHost(), config.peerAddress().port()), Network.MAX_FRAME_BYTES);
     // A client joins the cluster of the first server that answers it, so a server on another
     // cluster's directory must never answer one.
     loop.observe(
         membership.getFirstRegistration(),
         unused -> {
           try {
-            clientRpc.listenForClients(
-                new Address(config.listenHost(), config.clientAddress().port()),
-                Limits.MAX_FRAME_BYTES,
-                (methodId, maxDelayMicros) ->
-                    methodId == Methods.WRITE.id()
-                        ? DelayBudget.getTransportNanos(config.groupIntervalNanos(), maxDelayMicros)
-                        : 0);
+            server.clientListener =
+                clientRpc.listenForClients(
+                    new Address(config.listenHost(), config.clientAddress().port()),
+                    Limits.MAX_FRAME_BYTES,
+                    (methodId, maxDelayMicros) ->
+                        methodId == Methods.WRITE.id()
+                            ? DelayBudget.getTransportNanos(
+                                config.groupIntervalNanos(), maxDelayMicros)
+                            : 0);
           } catch (IOException e) {
             loop.abort(e);
           }
@@ -254,9 +259,20 @@ public final class StorageServer {
   /**
    * Prepares the end of the process, so that the logs with a replica here can be recovered while
    * other machines are missing. Call this on the loop. It needs no other node.
+   *
+   * <p>Clients are disconnected first, so that they look for their ranges elsewhere at once.
    */
   public CompletableFuture<Void> prepareStop() {
+    clientListener.close();
     return context.segments().stopLogReplicas();
+  }
+
+  /**
+   * Disconnects the other nodes after {@link #prepareStop}. An exiting JVM stops its threads about
+   * 300 ms before its sockets close, and requests would wait for that long.
+   */
+  public void closePeerPort() {
+    peerListener.close();
   }
 
   private void handleWrite(ByteBuf request, Responder<ByteBuf> responder) {

@@ -1,37 +1,89 @@
 package io.rowshard.cli.admin;
 
+import io.rowshard.client.Admin;
+import io.rowshard.protocol.cluster.Topology;
+import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.ServerStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code rowshard drain}, {@code undrain} and {@code decommission}. */
 public final class ServerStateCommands {
   private ServerStateCommands() {}
 
-  private abstract static class ServerStateCommand implements Runnable {
+  private abstract static class GroupCommand implements Runnable {
     @Parameters(
         paramLabel = "HOST:PORT",
-        description = "The server, as 'rowshard status' lists it.")
-    String server = "";
+        arity = "0..*",
+        description = "The servers, as 'rowshard status' lists them.")
+    List<String> servers = List.of();
+
+    @Option(
+        names = "--rack",
+        paramLabel = "RACK",
+        description = "All servers of this rack, except the decommissioned ones.")
+    @Nullable String rack;
 
     @Mixin AdminOptions options = new AdminOptions();
+
+    @SuppressWarnings("NullAway.Init")
+    @Spec
+    CommandSpec spec;
+
+    String[] listServers() {
+      if (servers.isEmpty() == (rack == null)) {
+        throw new ParameterException(spec.commandLine(), "Pass either HOST:PORT or --rack");
+      }
+      if (rack == null) {
+        return servers.toArray(String[]::new);
+      }
+      String[] rackServers =
+          options.query(Admin::getClusterStatus).getServersList().stream()
+              .map(ServerStatus::getServer)
+              .filter(server -> !server.getRack().isEmpty() && server.getRack().equals(rack))
+              .filter(server -> !Topology.isLeaving(server))
+              .map(ServerInfo::getClientAddress)
+              .toArray(String[]::new);
+      if (rackServers.length == 0) {
+        throw new ParameterException(spec.commandLine(), "No server has rack='" + rack + "'");
+      }
+      return rackServers;
+    }
   }
 
   /** Prepares a restart. */
-  @Command(name = "drain", description = "Moves all ranges off a server, and assigns it no more.")
-  public static final class DrainCommand extends ServerStateCommand {
+  @Command(
+      name = "drain",
+      description = {
+        "Moves all ranges off servers, and assigns them no more.",
+        "Several servers must be in one rack, so that they can stop together."
+      })
+  public static final class DrainCommand extends GroupCommand {
     @Override
     public void run() {
-      options.apply(admin -> admin.drainServer(server), "drained " + server);
+      String[] group = listServers();
+      options.apply(admin -> admin.drainServers(group), "drained " + String.join(", ", group));
     }
   }
 
   /** Ends a drain. */
-  @Command(name = "undrain", description = "Lets a drained server take ranges again.")
-  public static final class UndrainCommand extends ServerStateCommand {
+  @Command(
+      name = "undrain",
+      description = "Lets drained servers take ranges again, and waits until they have them.")
+  public static final class UndrainCommand extends GroupCommand {
     @Override
     public void run() {
-      options.apply(admin -> admin.undrainServer(server), server + " is active");
+      String[] group = listServers();
+      options.apply(
+          admin -> admin.undrainServers(group),
+          String.join(", ", group) + (group.length == 1 ? " is active" : " are active"));
     }
   }
 
@@ -39,7 +91,14 @@ public final class ServerStateCommands {
   @Command(
       name = "decommission",
       description = "Moves all ranges and replicas off a server, so that it can be removed.")
-  public static final class DecommissionCommand extends ServerStateCommand {
+  public static final class DecommissionCommand implements Runnable {
+    @Parameters(
+        paramLabel = "HOST:PORT",
+        description = "The server, as 'rowshard status' lists it.")
+    String server = "";
+
+    @Mixin AdminOptions options = new AdminOptions();
+
     @Override
     public void run() {
       options.apply(admin -> admin.decommissionServer(server), "decommissioned " + server);

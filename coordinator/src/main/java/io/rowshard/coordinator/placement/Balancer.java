@@ -40,6 +40,9 @@ public final class Balancer {
   private static final double MIN_TRANSFER_SHARE = 0.05;
   private static final double MAX_TRANSFER_SHARE = 0.75;
 
+  /** While an operator waits for a server's ranges, this many rounds may run in one interval. */
+  private static final int REFILL_ROUNDS_PER_INTERVAL = 4;
+
   private static final int PINNED_ROUND_COUNT = 15;
   private static final int MAX_METRIC_MOVE_COUNT = 8;
 
@@ -48,6 +51,7 @@ public final class Balancer {
   private final Metadata metadata;
   private final Assigner assigner;
   private final MergePlanner mergePlanner;
+  private long lastRoundNanos;
   private long nextRoundNanos;
   private boolean balancingCounts;
 
@@ -107,6 +111,7 @@ public final class Balancer {
     if (nowNanos < nextRoundNanos) {
       return;
     }
+    lastRoundNanos = nowNanos;
     nextRoundNanos = nowNanos + config.balanceIntervalNanos();
     metadata.getServers().forEach(Balancer::updateRangeCountLimit);
     if (!config.balancingEnabled()) {
@@ -131,6 +136,45 @@ public final class Balancer {
       balanceLoad(stableShares);
       balanceDiskUse(stableShares);
     }
+  }
+
+  /**
+   * Advances the next round if one of {@code servers} lacks its share of the ranges. Returns what
+   * they wait for, or null if each has its share or gets no ranges without an operator's action.
+   */
+  public @Nullable String refillServers(List<Server> servers) {
+    List<Server> targets = servers.stream().filter(Balancer::mayReceiveRanges).toList();
+    if (!config.balancingEnabled() || targets.isEmpty()) {
+      return null;
+    }
+    double meanCount =
+        metadata.getServers().stream()
+            .filter(Balancer::mayReceiveRanges)
+            .mapToInt(Server::getPlannedRangeCount)
+            .average()
+            .orElse(0);
+    for (Server target : targets) {
+      if (target.incomingMoveCount + target.getOpeningRangeCount() > 0) {
+        return "ranges are still moving to server " + target;
+      }
+    }
+    for (Server target : targets) {
+      if (meanCount - target.getRanges().size() > Math.max(1, COUNT_START_TOLERANCE * meanCount)) {
+        nextRoundNanos =
+            lastRoundNanos + config.balanceIntervalNanos() / REFILL_ROUNDS_PER_INTERVAL;
+        return "server %s is active, but owns only %d of about %.0f ranges%s"
+            .formatted(
+                target,
+                target.getRanges().size(),
+                meanCount,
+                assigner.isHealthy(target) ? "" : ", and is slow, silent or in quarantine");
+      }
+    }
+    return null;
+  }
+
+  private static boolean mayReceiveRanges(Server server) {
+    return server.log != null && !server.isLeaving() && !server.info.getDiskFull();
   }
 
   /**

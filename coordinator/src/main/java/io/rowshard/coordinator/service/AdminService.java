@@ -30,7 +30,9 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Serves administrative commands, and holds each response until the command has taken effect. */
@@ -68,6 +70,7 @@ public final class AdminService {
   private final ReplicaService replicas;
   private final MetadataStore.Term term;
   private final TableCommands tables;
+  private final ServerStateChanges stateChanges;
   private final ConditionalTableChanges conditionalChanges;
 
   private final SnapshotService snapshots;
@@ -84,6 +87,7 @@ public final class AdminService {
       Metadata metadata,
       GroupCommitter committer,
       Assigner assigner,
+      Balancer balancer,
       ReplicaService replicas,
       SnapshotService snapshots,
       PurgeService purges,
@@ -100,6 +104,7 @@ public final class AdminService {
     this.replicas = replicas;
     this.snapshots = snapshots;
     this.purges = purges;
+    this.stateChanges = new ServerStateChanges(metadata, balancer);
     this.tables = new TableCommands(metadata, assigner);
     this.conditionalChanges = new ConditionalTableChanges(metadata, assigner, tables);
     this.backups = new BackupCommands(loop, metadata, assigner, tables, snapshots);
@@ -251,8 +256,7 @@ public final class AdminService {
         return startMove(request.getMoveRange());
       }
       case SET_SERVER_STATE -> {
-        metadata.applyOnce(id, () -> setServerState(request.getSetServerState(), baseVersion));
-        return awaitServerState(request.getSetServerState());
+        return startStateChange(request.getSetServerState(), id, baseVersion);
       }
       case REPLICA_COMMAND -> {
         Operation operation = startReplicaCommand(request.getReplicaCommand(), id, baseVersion);
@@ -447,82 +451,22 @@ public final class AdminService {
     };
   }
 
-  private void setServerState(AdminRequest.SetServerState command, long baseVersion)
-      throws RpcException {
-    Server server = getServer(command.getServerAddress());
-    server.requireUnchangedSince(baseVersion);
-    ServerInfo.State requestedState = command.getState();
-    if (requestedState == ServerInfo.State.UNRECOGNIZED) {
+  private Operation startStateChange(
+      AdminRequest.SetServerState command, CommandId id, long baseVersion) throws RpcException {
+    List<Server> servers = new ArrayList<>();
+    for (String address :
+        command.getGroupAddressesCount() == 0
+            ? Set.of(command.getServerAddress())
+            : new LinkedHashSet<>(command.getGroupAddressesList())) {
+      servers.add(getServer(address));
+    }
+    ServerInfo.State state = command.getState();
+    if (state == ServerInfo.State.UNRECOGNIZED) {
       throw new RpcException(
           Code.INVALID_ARGUMENT, "state=" + command.getStateValue() + " is unknown");
     }
-    // Only the coordinator declares a decommission complete.
-    boolean decommission = isDecommission(requestedState);
-    if (!decommission && isDecommission(server.info.getState()) && !server.isResponsive()) {
-      throw new RpcException(
-          Code.INVALID_ARGUMENT,
-          "server "
-              + server
-              + " is decommissioned and does not run; to use it again, start it first");
-    }
-    ServerInfo.State state = decommission ? ServerInfo.State.DECOMMISSIONING : requestedState;
-    ServerInfo.Builder info = server.info.toBuilder();
-    if (server.info.getState() != state
-        && !(decommission && isDecommission(server.info.getState()))) {
-      if (state != ServerInfo.State.ACTIVE) {
-        verifyRemainingMachines(server);
-      }
-      info.setState(state);
-    }
-    // A command without effect also takes a version, which bars older, delayed ones.
-    metadata.putServer(info);
-  }
-
-  private Operation awaitServerState(AdminRequest.SetServerState command) throws RpcException {
-    if (command.getState() == ServerInfo.State.ACTIVE) {
-      return COMPLETE;
-    }
-    Server server = getServer(command.getServerAddress());
-    boolean decommission = isDecommission(command.getState());
-    return () -> {
-      if (decommission ? !isDecommission(server.info.getState()) : !server.isLeaving()) {
-        throw new RpcException(
-            Code.INVALID_ARGUMENT,
-            "a later command has set server %s to state=%s"
-                .formatted(server, server.info.getState()));
-      }
-      if (!server.getRanges().isEmpty()) {
-        return "server " + server + " still owns " + server.getRanges().size() + " ranges";
-      }
-      if (decommission && server.info.getState() != ServerInfo.State.DECOMMISSIONED) {
-        return "server "
-            + server
-            + " still holds "
-            + metadata.getFiles().getFileCount(server.id)
-            + " referenced files";
-      }
-      return null;
-    };
-  }
-
-  /** A leaving server receives no new file, and every file needs three machines. */
-  private void verifyRemainingMachines(Server leavingServer) throws RpcException {
-    long machineCount =
-        Server.countMachines(
-            metadata.getServers().stream()
-                .filter(
-                    server -> server != leavingServer && server.log != null && !server.isLeaving())
-                .toList());
-    if (machineCount < Server.MIN_MACHINE_COUNT) {
-      throw new RpcException(
-          Code.INVALID_ARGUMENT,
-          "without server %s only %d machines would be in service, but writes need %d"
-              .formatted(leavingServer, machineCount, Server.MIN_MACHINE_COUNT));
-    }
-  }
-
-  private static boolean isDecommission(ServerInfo.State state) {
-    return state == ServerInfo.State.DECOMMISSIONING || state == ServerInfo.State.DECOMMISSIONED;
+    metadata.applyOnce(id, () -> stateChanges.setState(servers, state, baseVersion));
+    return () -> stateChanges.findWaitReason(servers, state);
   }
 
   private Range getRange(long rangeId) throws RpcException {

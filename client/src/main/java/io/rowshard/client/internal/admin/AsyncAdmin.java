@@ -510,15 +510,23 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<Void> drainServer(String serverAddress) {
-    return setServerState("drainServer", serverAddress, ServerInfo.State.DRAINING);
+    return setServerState("drainServer", ServerInfo.State.DRAINING, serverAddress);
   }
 
   public CompletableFuture<Void> undrainServer(String serverAddress) {
-    return setServerState("undrainServer", serverAddress, ServerInfo.State.ACTIVE);
+    return setServerState("undrainServer", ServerInfo.State.ACTIVE, serverAddress);
+  }
+
+  public CompletableFuture<Void> drainServers(String... serverAddresses) {
+    return setServerState("drainServers", ServerInfo.State.DRAINING, serverAddresses);
+  }
+
+  public CompletableFuture<Void> undrainServers(String... serverAddresses) {
+    return setServerState("undrainServers", ServerInfo.State.ACTIVE, serverAddresses);
   }
 
   public CompletableFuture<Void> decommissionServer(String serverAddress) {
-    return setServerState("decommissionServer", serverAddress, ServerInfo.State.DECOMMISSIONED);
+    return setServerState("decommissionServer", ServerInfo.State.DECOMMISSIONED, serverAddress);
   }
 
   public CompletableFuture<Void> waitUntilReplicated() {
@@ -800,18 +808,27 @@ public final class AsyncAdmin {
   }
 
   private CompletableFuture<Void> setServerState(
-      String verb, String serverAddress, ServerInfo.State state) {
-    Address target = Address.parse(serverAddress);
+      String verb, ServerInfo.State state, String... serverAddresses) {
+    checkArgument(serverAddresses.length > 0, "serverAddresses is empty");
+    List<Address> targets = Arrays.stream(serverAddresses).map(Address::parse).toList();
+    List<String> names = targets.stream().map(Address::toString).toList();
+    String description = verb + " of server=" + String.join(",", names);
     AdminRequest.Builder request = AdminRequest.newBuilder();
-    request.getSetServerStateBuilder().setServerAddress(target.toString()).setState(state);
+    AdminRequest.SetServerState.Builder command =
+        request.getSetServerStateBuilder().setState(state);
+    if (names.size() == 1) {
+      command.setServerAddress(names.get(0));
+    } else {
+      command.addAllGroupAddresses(names);
+    }
     CommandAttempts attempts = new CommandAttempts();
     return auditFailure(
-        verb + " of server=" + target,
+        description,
         runOnFreshMap(
-            verb + " of server=" + target,
+            description,
             null,
             operation -> {
-              if (isKnownServer(operation, target)) {
+              if (targets.stream().allMatch(target -> isKnownServer(operation, target))) {
                 fetchMapVersion(
                     operation,
                     base -> sendCommand(operation, attempts.prepareRequest(request, base)));

@@ -38,6 +38,9 @@ public final class Locator {
   /** Bounds the handshakes with which a client learns that a large cluster refuses it. */
   private static final int MAX_REFUSAL_COUNT = 16;
 
+  /** Each redirect costs a request, so this many justify a map request without further delay. */
+  private static final int REDIRECTS_PER_FETCH = 16;
+
   /** Bounds the encoding of a map request without its table names. */
   private static final int MAX_SCALAR_FIELD_BYTES = 64;
 
@@ -95,6 +98,7 @@ public final class Locator {
   private int silentPollCount;
 
   private long redirectVersion;
+  private int redirectCount;
   private long redirectFetchNanos = Long.MAX_VALUE;
 
   Locator(ClientContext context, LocationCache cache, ServerChannels channels, ClusterClock clock) {
@@ -219,8 +223,8 @@ public final class Locator {
 
   /**
    * Applies the new location that a refusal names for the range of {@code key}, and returns whether
-   * it is usable. Moves come in series, so the map follows only after a delay, with one request for
-   * many.
+   * it is usable. Moves come in series, so the map follows only after a delay or after several
+   * redirects, with one request for many.
    *
    * @param mapVersion the version of the refusing server's map
    */
@@ -237,8 +241,11 @@ public final class Locator {
       long delayNanos = context.tuning().longPollNanos();
       redirectFetchNanos =
           context.getNowNanos() + context.loop().getRandom().nextLong(delayNanos, 3 * delayNanos);
-      timer.runBy(redirectFetchNanos);
     }
+    if (++redirectCount >= REDIRECTS_PER_FETCH) {
+      redirectFetchNanos = context.getNowNanos();
+    }
+    timer.runBy(redirectFetchNanos);
     return true;
   }
 
@@ -283,6 +290,7 @@ public final class Locator {
     long nowNanos = context.getNowNanos();
     if (nowNanos >= redirectFetchNanos) {
       redirectFetchNanos = Long.MAX_VALUE;
+      redirectCount = 0;
       // A running poll brings the routes too, so it is not replaced.
       if (fetch == null && cache.getOldestVersion() < redirectVersion) {
         watchMap(nowNanos);
