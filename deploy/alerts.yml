@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: "Most clocks have stepped back, so ranges can refuse writes for {{ $value | humanizeDuration }}"
 
+      - alert: RowshardTimeUnconfirmed
+        expr: rowshard_coordinator_clocks_unconfirmed_seconds > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The clocks are {{ $value | humanizeDuration }} past the confirmed time; correct them, or run rowshard confirm-time"
+
       - alert: RowshardFrequentEvictions
         expr: sum(increase(rowshard_coordinator_evictions_total[15m])) > 3
         labels: {severity: warning}

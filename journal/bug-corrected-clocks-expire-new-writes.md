@@ -8,17 +8,17 @@
 Restores compared the vote's stepped upper bound with the continuous time.
 
 **Fix.** The coordinator commits the rejected step's length. With the next precise vote that it accepts, it gives each table an expiry pause of at most that length, before
-expiry advances. During a rejected step, restores use the measured time.
+expiry advances. During a rejected step, restores use the measured time. Since cluster version 2, [`confirm-time`](time-confirmation.md) adds the pause instead, and needs no restart.
 
 **Cost.**
 - After a suspension of all machines, older cells expire late by its length. So can later puts with a timestamp before the restart.
 - If all nodes restart with a wrong step, which is corrected afterwards, expiry in the existing tables stops for the step's length.
 - `ClusterRecord.rejected_step_millis` and `ExpiryPause.clock_step` are new stored fields.
 
-**Open.** Until the restart, timestamps lag, so a read of recent timestamps omits new cells. Following the clocks would bring back the floors that a wrong step leaves ahead.
-`timestampFollowsCorrectedClocksWithoutARestart` is expected to fail. A step that no active coordinator has seen before all nodes stop gets no pause.
+**Limit.** Until the confirmation, timestamps lag, so a read of recent timestamps omits new cells. Following the clocks would bring back the floors that a wrong step leaves ahead.
+`timestampsKeepTheMeasuredTimeUntilTheConfirmation` tests that. A step that no active coordinator has seen before all nodes stop gets no pause.
 
-**Attempt.** A build accepted steps of up to 15 minutes, as a restart does. That test then passed, but `revertedStepDelaysNoExpiryAfterARestart` failed on all three seeds: its cell
+**Attempt.** A build accepted steps of up to 15 minutes, as a restart does. Timestamps then followed a correction, but `revertedStepDelaysNoExpiryAfterARestart` failed on all three seeds: its cell
 outlived the time to live. Both tests have the same history up to the write, and only later events show which timestamp was right. A timestamp that is ahead is the worse error,
 because later puts with the current time have no effect on that cell.
 

@@ -34,7 +34,7 @@ Only the chosen options were built. The others were rejected by argument.
 ## What changed on the way
 
 - The limit of twice real time first seemed redundant. It protects against a time server that misleads every machine, so it moved to
-  the coordinator. It follows the upper bound: after a minority of slow clocks had lowered the lower one, expiry would lag for as long.
+  the coordinator. It follows the upper bound: after a minority of slow clocks had lowered the lower one, expiry would lag for as long. [A confirmation](time-confirmation.md) has since replaced it.
 - That limit does not apply to timestamps. Cells written at a lagging time would expire early when the lag ended.
 - The first version gave a starting server the time before the term had committed an expiry time. After a long outage, or the upgrade
   from a release that stores none, its first reads could have returned expired cells. This was found by reading.

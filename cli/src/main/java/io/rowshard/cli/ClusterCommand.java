@@ -80,6 +80,9 @@ final class ClusterCommand {
     LocalCluster cluster = builder.build();
     cluster.start();
     PrintWriter output = getOutput();
+    if (cluster.confirmTime()) {
+      output.println("confirmed this machine's clock after the stop of the cluster");
+    }
     output.printf(
         "Rowshard %s is ready: %d servers, %d coordinators%n",
         Release.VERSION, cluster.getServers().size(), cluster.getCoordinators().size());

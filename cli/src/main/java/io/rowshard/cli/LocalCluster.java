@@ -4,6 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ImmutableList;
 import io.rowshard.cli.certs.CertificateAuthority;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.RowshardClient;
+import io.rowshard.client.TlsSettings;
 import io.rowshard.node.config.ConfigException;
 import io.rowshard.node.config.ConfigFile;
 import io.rowshard.node.config.NodeConfig;
@@ -187,6 +190,27 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException e) {
       stopNodes(startedNodes);
       throw e;
+    }
+  }
+
+  /**
+   * Confirms the time if the cluster was stopped for so long that it has a gap. All nodes use this
+   * machine's clock, which its user can see.
+   *
+   * @return whether it confirmed a gap
+   */
+  public boolean confirmTime() {
+    if (settings.containsKey("tls-dir") && getAdminTlsDirectory().isEmpty()) {
+      return false; // Only the user has an admin identity for these certificates.
+    }
+    ClientConfig.Builder config = ClientConfig.builder().bootstrapServers(getBootstrapServers());
+    getAdminTlsDirectory().map(TlsSettings::fromDirectory).ifPresent(config::tls);
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      boolean hasGap = client.admin().getClusterStatus().getClocks().getUnconfirmedGapMillis() > 0;
+      if (hasGap) {
+        client.admin().confirmTime();
+      }
+      return hasGap;
     }
   }
 

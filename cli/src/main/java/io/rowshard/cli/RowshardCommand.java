@@ -8,6 +8,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import io.rowshard.benchmark.BenchCommand;
 import io.rowshard.cli.admin.BackupCommand;
+import io.rowshard.cli.admin.ConfirmTimeCommand;
 import io.rowshard.cli.admin.RangeCommand;
 import io.rowshard.cli.admin.ReplicaCommands;
 import io.rowshard.cli.admin.ServerStateCommands;
@@ -86,6 +87,7 @@ public final class RowshardCommand {
           ServerStateCommands.DrainCommand.class,
           ServerStateCommands.UndrainCommand.class,
           ServerStateCommands.DecommissionCommand.class,
+          ConfirmTimeCommand.class,
           ReplicaCommands.WaitReplicatedCommand.class,
           ReplicaCommands.DeclareLostCommand.class,
           ReplicaCommands.AcceptLossCommand.class,

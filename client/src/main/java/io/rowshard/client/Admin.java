@@ -158,6 +158,17 @@ public interface Admin {
   void waitUntilReplicated();
 
   /**
+   * Confirms that the machines' clocks are correct, after a long outage of all nodes or a rejected
+   * forward step. Cells whose time to live has ended then expire permanently, and requests stop
+   * failing with {@link ErrorCode#TIME_UNCONFIRMED}. The gap adds nothing to the age of idempotency
+   * keys, and a rejected step adds nothing to the age of cells. Without a gap, this has no effect.
+   */
+  void confirmTime();
+
+  /** Like {@link #confirmTime}, but a rejected step counts as age of the cells. */
+  void confirmTimeAndDiscardStep();
+
+  /**
    * Returns the ranges that depend on the replicas that {@link #declareReplicasLost} would give up.
    * The report's window holds the saved writes that may then be lost undetected.
    */

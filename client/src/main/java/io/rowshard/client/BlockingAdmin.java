@@ -156,6 +156,16 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void confirmTime() {
+    Blocking.await(admin.confirmTime(/* discardsStep= */ false));
+  }
+
+  @Override
+  public void confirmTimeAndDiscardStep() {
+    Blocking.await(admin.confirmTime(/* discardsStep= */ true));
+  }
+
+  @Override
   public LossReport previewReplicaLoss(String... serverAddresses) {
     return Blocking.await(admin.previewReplicaLoss(serverAddresses));
   }

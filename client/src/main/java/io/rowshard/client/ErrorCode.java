@@ -44,8 +44,8 @@ public enum ErrorCode {
   /** A defect, or a reply that violates the protocol. */
   INTERNAL,
   /**
-   * Whether a cell or an idempotency key has expired depends on a step of the clocks that no
-   * operator has confirmed yet.
+   * Whether a cell has expired depends on a gap in the cluster time that no operator has confirmed
+   * yet. See {@link Admin#confirmTime}.
    */
   TIME_UNCONFIRMED,
   /**

@@ -100,7 +100,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
         address -> new RpcChannel(processLoop, network, address);
     clocks = new ClockMonitor(processLoop, config.coordinators(), metadata, channelFactory);
     snapshots = new SnapshotService(loop, metadata, committer, assigner, channelFactory);
-    expiryTime = new ExpiryTime(processLoop, metadata, committer, snapshots::getAttemptTimeMillis);
+    expiryTime =
+        new ExpiryTime(processLoop, metadata, committer, clocks, snapshots::getAttemptTimeMillis);
     tableChanges = new TableChangeEnforcer(loop, metadata, committer, channelFactory);
     failureDetector =
         new FailureDetector(loop, config, metadata, this::evaluateHealth, channelFactory);
@@ -124,7 +125,6 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             assigner,
             failureDetector,
             openFailurePolicy,
-            clocks,
             expiryTime,
             replicas);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
@@ -164,8 +164,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
 
   private void runTick() {
     clocks.pollClocks();
-    expiryTime.advanceTo(
-        clocks.getTime(), clocks.findExpiryLimitMillis(), clocks.getRejectedStepMillis());
+    expiryTime.advanceToVote();
     evaluateHealth();
     assigner.cancelStaleMoves();
     drainer.drainServers();
@@ -178,7 +177,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     admin.advanceCommands();
     watches.expireWatches();
     metrics.updateGauges(metadata, assigner.getMoveCount());
-    metrics.updateClockGauges(clocks.getStatus());
+    metrics.updateClockGauges(expiryTime.getStatus());
     metrics.updateReplicaGauges(replicas.buildStatus());
     committer.scheduleBatch();
     loop.schedule(tickNanos, this::runTick);

@@ -91,6 +91,11 @@ public final class CoordinatorMetrics {
         unused -> clocks.getSetbackMillis() / 1e3);
     createGauge(
         registry,
+        "clocks.unconfirmed.seconds",
+        "How far most clocks are ahead of the confirmed time, in a gap or a rejected step",
+        unused -> (clocks.getUnconfirmedGapMillis() + clocks.getRejectedStepMillis()) / 1e3);
+    createGauge(
+        registry,
         "clocks.majority.missing",
         "1 while no majority of the machines agrees on the time",
         unused -> clocks.getMajorityMissing() ? 1 : 0);

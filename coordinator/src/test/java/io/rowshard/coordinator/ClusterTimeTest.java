@@ -3,6 +3,7 @@ package io.rowshard.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.HeartbeatRequest;
@@ -11,6 +12,7 @@ import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.simulator.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +72,34 @@ final class ClusterTimeTest {
     HeartbeatResponse response = cluster.callAndWait(Methods.HEARTBEAT, request);
     assertThat(response.getTime().getInitialMillis() - response.getExpiryTimeMillis())
         .isBetween(0L, 700L);
+  }
+
+  @Test
+  void serversLearnNoTimeBeyondALongOutageUntilItsConfirmationHasCommitted() {
+    HeartbeatRequest request =
+        HeartbeatRequest.newBuilder().setLogId(cluster.servers.get(0).getLogId()).build();
+    long outageMillis = Duration.ofDays(8).toMillis();
+    cluster.runForSeconds(1);
+    cluster.getActiveCoordinator().kill();
+    cluster.simulation.getMachines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(8)));
+    cluster.runForSeconds(2);
+    cluster.store.mode = InMemoryMetadata.Mode.DELAYED;
+    AdminRequest.Builder command = AdminRequest.newBuilder();
+    command.getConfirmTimeBuilder();
+    CompletableFuture<?> confirmation = cluster.call(Methods.ADMIN, command.build());
+    cluster.runForSeconds(0.5);
+    HeartbeatResponse response = cluster.callAndWait(Methods.HEARTBEAT, request);
+    assertThat(response.getTime().getInitialMillis() - response.getExpiryLimitMillis())
+        .isGreaterThan(outageMillis - 1_000);
+    assertThat(response.getExpiryTimeMillis()).isLessThanOrEqualTo(response.getExpiryLimitMillis());
+
+    cluster.store.mode = InMemoryMetadata.Mode.NORMAL;
+    cluster.runForSeconds(1);
+    assertThat(confirmation).isCompleted();
+    response = cluster.callAndWait(Methods.HEARTBEAT, request);
+    assertThat(response.getTime().getInitialMillis() - response.getExpiryTimeMillis())
+        .isBetween(0L, 700L);
+    assertThat(response.getTime().getMeasuredMillis()).as("a field of version 1").isZero();
   }
 
   @ParameterizedTest

@@ -79,7 +79,8 @@ public final class StorageServer {
         List.of(config.clientAddress().toString(), config.peerAddress().toString());
     network.setIdentity(config.clientAddress(), address -> !ownAddresses.contains(address));
     ClusterMap map = new ClusterMap();
-    ServerClock clock = new ServerClock(loop);
+    ServerClock clock =
+        new ServerClock(loop, feature -> identity.getClusterVersion().isEnabled(feature));
     MemoryBudget budget = MemoryBudget.divide(config.memoryBytes());
     RpcServer clientRpc = new RpcServer(network, budget.responses().getLimitBytes());
     RpcServer peerRpc = new RpcServer(network, MAX_PENDING_PEER_BYTES);

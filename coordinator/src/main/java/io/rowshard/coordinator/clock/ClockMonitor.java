@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.rowshard.coordinator.clock.ClockVote.Interval;
 import io.rowshard.coordinator.clock.ClockVote.Role;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.protocol.cluster.TimeGap;
 import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.ReadClockResponse;
@@ -20,12 +22,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link ClockVote} of all machines current, for servers and for operators. */
 public final class ClockMonitor {
+  static final String NO_MAJORITY_REASON =
+      "no majority of the machines agrees on the time; see 'rowshard status'";
+
   /** Spreads the connections that a new term opens over several ticks. */
   private static final int MAX_CALLS_PER_TICK = 100;
 
@@ -117,11 +123,7 @@ public final class ClockMonitor {
 
   private void countVotes() {
     voteNanos = loop.getMonotonicNanos();
-    vote = new ClockVote();
-    sources.forEach(
-        source ->
-            vote.addProcess(
-                source.getRole(), source.getMachine(), source.findWallClock(voteNanos)));
+    vote = createVote(voteNanos, source -> true);
     streamLearnedMillis(ReadClockResponse::getMeasuredMillis).forEach(stepDetector::advanceTo);
     if (isAwaitingMeasuredTime()) {
       return;
@@ -138,6 +140,18 @@ public final class ClockMonitor {
     } else {
       rejectStep(earliestMillis);
     }
+  }
+
+  /** Returns a vote at {@code nowNanos}, in which only some sources count as responding. */
+  private ClockVote createVote(long nowNanos, Predicate<ClockSource> isResponding) {
+    ClockVote result = new ClockVote();
+    for (ClockSource source : sources) {
+      result.addProcess(
+          source.getRole(),
+          source.getMachine(),
+          isResponding.test(source) ? source.findWallClock(nowNanos) : null);
+    }
+    return result;
   }
 
   private boolean isAwaitingMeasuredTime() {
@@ -226,15 +240,14 @@ public final class ClockMonitor {
   }
 
   /** Returns the highest limit of the expiry time that a running server holds, or 0. */
-  public long findExpiryLimitMillis() {
+  long findExpiryLimitMillis() {
     return streamLearnedMillis(ReadClockResponse::getExpiryLimitMillis).max().orElse(0);
   }
 
   /** Returns the result of the last vote, advanced to the present. */
   public ClusterTime getTime() {
     long elapsedMillis = NANOSECONDS.toMillis(loop.getMonotonicNanos() - voteNanos);
-    ClusterTime.Builder time =
-        ClusterTime.newBuilder().setMeasuredMillis(stepDetector.getMeasuredMillis());
+    ClusterTime.Builder time = ClusterTime.newBuilder();
     if (bounds != null) {
       time.setEarliestMillis(bounds.earliestMillis() + elapsedMillis)
           .setLatestMillis(bounds.latestMillis() + elapsedMillis + 1);
@@ -251,22 +264,75 @@ public final class ClockMonitor {
    */
   public long findPreciseLatestMillis() {
     ClusterTime time = getTime();
-    long latestMillis = rejectedStepMillis == 0 ? time.getLatestMillis() : time.getMeasuredMillis();
+    long latestMillis = rejectedStepMillis == 0 ? time.getLatestMillis() : getMeasuredMillis();
     return latestMillis - time.getInitialMillis() <= ClockVote.TOLERANCE_MILLIS ? latestMillis : 0;
   }
 
   /** Returns how far the last vote was ahead of the measured time, or 0 if it was not rejected. */
-  public long getRejectedStepMillis() {
+  long getRejectedStepMillis() {
     return rejectedStepMillis;
   }
 
-  public ClockStatus getStatus() {
-    Interval votedBounds = vote.computeBounds();
+  /** See {@link ClockStepDetector#getMeasuredMillis}. */
+  long getMeasuredMillis() {
+    return stepDetector.getMeasuredMillis();
+  }
+
+  /** Returns how far {@code timeMillis} is ahead of the measured time, or 0 if within error. */
+  long computeStepMillis(long timeMillis) {
+    return stepDetector.getStepMillis(timeMillis);
+  }
+
+  /** Stops rejecting a step of the clocks up to {@code timeMillis}. */
+  void acceptTime(long timeMillis) {
+    stepDetector.advanceTo(timeMillis);
+  }
+
+  /** Makes all samples due, and returns the present monotonic time. */
+  long requestNewSamples() {
+    long nowNanos = loop.getMonotonicNanos();
+    sources.forEach(source -> source.expediteSample(nowNanos));
+    return nowNanos;
+  }
+
+  /** Returns the time on which a majority agreed at the last vote, even if it is rejected, or 0. */
+  long findVotedMillis() {
+    return vote.computeAgreedMillis();
+  }
+
+  /**
+   * Returns the present time on which a majority agrees in samples from {@code startNanos} on, even
+   * if it is rejected, or 0.
+   */
+  long findVotedMillisSince(long startNanos) {
+    return isAwaitingMeasuredTime()
+        ? 0
+        : createVote(loop.getMonotonicNanos(), source -> source.hasSampleSince(startNanos))
+            .computeAgreedMillis();
+  }
+
+  /** Returns a responsive server whose confirmed time is before {@code limitMillis}, or null. */
+  @Nullable String findServerWithEarlierLimit(long limitMillis) {
+    long nowNanos = loop.getMonotonicNanos();
+    for (Server server : metadata.getServers()) {
+      ServerSource entry = sourcesByServerId.get(server.id);
+      Interval held =
+          entry == null || !server.isResponsive()
+              ? null
+              : entry.source().findLearnedTime(ReadClockResponse::getExpiryLimitMillis, nowNanos);
+      if (held != null && TimeGap.computeLengthMillis(limitMillis, held.latestMillis()) != 0) {
+        return server.info.getClientAddress();
+      }
+    }
+    return null;
+  }
+
+  ClockStatus getStatus() {
     ClockStatus.Builder status =
         ClockStatus.newBuilder()
             .setMachineCount(vote.getMachineCount())
             .setRespondingMachineCount(vote.getRespondingMachineCount())
-            .setMajorityMissing(votedBounds == null || !votedBounds.isWithinTolerance())
+            .setMajorityMissing(findVotedMillis() == 0)
             .setRejectedStepMillis(rejectedStepMillis)
             .setSetbackMillis(bounds == null ? 0 : getSetbackMillis(bounds.latestMillis()));
     Interval reference = initialMillis == 0 ? bounds : new Interval(initialMillis, initialMillis);

@@ -66,6 +66,16 @@ final class ClockSource {
     return nowNanos >= nextSampleNanos;
   }
 
+  /** Makes the next sample due at {@code nowNanos}. */
+  void expediteSample(long nowNanos) {
+    nextSampleNanos = nowNanos;
+  }
+
+  /** Returns whether the latest sample was requested at or after {@code timeNanos}. */
+  boolean hasSampleSince(long timeNanos) {
+    return sample != null && sample.startNanos >= timeNanos;
+  }
+
   /** Returns whether any call has succeeded or failed. */
   boolean hasCompletedCall() {
     return hasCompletedCall;

@@ -1,6 +1,7 @@
 package io.rowshard.coordinator.clock;
 
 import io.rowshard.protocol.cluster.ExtrapolatedTime;
+import io.rowshard.protocol.cluster.TimeGap;
 import io.rowshard.runtime.EventLoop;
 
 /**
@@ -8,9 +9,6 @@ import io.rowshard.runtime.EventLoop;
  * highest result of an earlier vote, plus what a monotonic clock has measured since.
  */
 final class ClockStepDetector {
-  /** The error of the measured time: the vote's tolerance and three calls of up to 1 s. */
-  static final long MAX_ERROR_MILLIS = ClockVote.TOLERANCE_MILLIS + 3_000;
-
   private final ExtrapolatedTime measuredTime;
 
   ClockStepDetector(EventLoop loop) {
@@ -29,7 +27,6 @@ final class ClockStepDetector {
 
   /** Returns by how much {@code timeMillis} is ahead of the measured time, or 0 if within error. */
   long getStepMillis(long timeMillis) {
-    long stepMillis = timeMillis - measuredTime.getMillis();
-    return measuredTime.isSet() && stepMillis > MAX_ERROR_MILLIS ? stepMillis : 0;
+    return TimeGap.computeLengthMillis(timeMillis, measuredTime.getMillis());
   }
 }

@@ -95,6 +95,12 @@ final class ClockVote {
     return findBounds(tally -> includesCorrectClock(tally) && isServerMajority(tally));
   }
 
+  /** Returns the lower bound if both bounds exist and agree, or 0. */
+  long computeAgreedMillis() {
+    Interval bounds = computeBounds();
+    return bounds != null && bounds.isWithinTolerance() ? bounds.earliestMillis() : 0;
+  }
+
   /** Returns the time on which machines agree that must include a correct clock, or 0. */
   long computeCertainMillis() {
     return computeBounds() == null ? 0 : findAgreedMillis(this::includesCorrectClock);

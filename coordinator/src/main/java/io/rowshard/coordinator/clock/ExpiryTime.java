@@ -1,22 +1,27 @@
 package io.rowshard.coordinator.clock;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.EvictingQueue;
-import com.google.common.primitives.Longs;
 import io.rowshard.coordinator.clock.ClockVote.Interval;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.cluster.ExtrapolatedTime;
 import io.rowshard.protocol.cluster.TableExpiry;
+import io.rowshard.protocol.cluster.TimeGap;
+import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.HeartbeatResponse;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Advances the time by which cells and idempotency keys expire.
@@ -24,21 +29,16 @@ import org.jspecify.annotations.Nullable;
  * <p>It is a value in metadata, and servers use it only as committed and never extrapolate it. It
  * is thus ordered with assignments and with changes of tables: a new owner starts at or above every
  * value that an earlier owner used, and no server combines a later value with a table's old
- * options.
+ * options. It crosses a {@link TimeGap} only through {@link #confirmTime}.
  */
 public final class ExpiryTime {
-  /**
-   * Expiry closes a gap that no monotonic clock has measured at this multiple of real time. After a
-   * restart of all nodes, a long outage looks like a faulty time server, and this leaves time to
-   * correct the latter.
-   */
-  private static final int MAX_RATE = 2;
+  private static final Logger LOG = LoggerFactory.getLogger(ExpiryTime.class);
 
   /**
-   * A gap up to this length is closed at once, so that an ordinary restart delays no expiry. It is
-   * thus also the most lifetime that a restart with wrong clocks can remove at once.
+   * A gap up to this length is closed at once, so that an ordinary restart needs no confirmation.
+   * It is thus also the most lifetime that a restart with wrong clocks can remove.
    */
-  private static final long MAX_UNMEASURED_GAP_MILLIS = MINUTES.toMillis(15);
+  static final long MAX_RESTART_GAP_MILLIS = MINUTES.toMillis(15);
 
   /** A server whose map is older than this many steps receives none. */
   private static final int MAX_RECENT_STEP_COUNT = 32;
@@ -46,9 +46,10 @@ public final class ExpiryTime {
   /** A value that only servers with the table changes up to {@code mapVersion} may use. */
   private record Step(long timeMillis, long mapVersion) {}
 
-  private final EventLoop loop;
   private final Metadata metadata;
   private final GroupCommitter committer;
+  private final ClockMonitor clocks;
+  private final Version1CatchUp version1;
 
   /** The time of the snapshot that is being created, or {@link Long#MAX_VALUE}. */
   private final LongSupplier snapshotTimeMillis;
@@ -56,85 +57,110 @@ public final class ExpiryTime {
   /** The next value to commit. The monotonic clock advances it while the vote has no result. */
   private final ExtrapolatedTime target;
 
-  private final long termStartMillis;
+  /** The confirmed time, which {@link #target} never passes. Servers hold it for the next term. */
+  private final ExtrapolatedTime limit;
+
   private final Queue<Step> committedSteps = EvictingQueue.create(MAX_RECENT_STEP_COUNT);
   private long votedMillis;
-
-  /** Whether a vote of this term had a time to which expiry was allowed to advance. */
-  private boolean hasAdvancedToVote;
 
   /** Whether this term has committed what passed while no coordinator was active. */
   private boolean hasCaughtUp;
 
-  /** The latest that the time can be according to {@link #MAX_RATE}, or 0 before the first vote. */
-  private long limitMillis;
-
-  private long limitNanos;
+  private boolean isCommittingConfirmation;
 
   /** {@code loop} is the process's own, whose monotonic clock also advances during a pause. */
   public ExpiryTime(
       EventLoop loop,
       Metadata metadata,
       GroupCommitter committer,
+      ClockMonitor clocks,
       LongSupplier snapshotTimeMillis) {
-    this.loop = loop;
     this.metadata = metadata;
     this.committer = committer;
+    this.clocks = clocks;
     this.snapshotTimeMillis = snapshotTimeMillis;
-    termStartMillis = metadata.getExpiryTimeMillis();
-    committedSteps.add(new Step(termStartMillis, metadata.getTableChangeVersion()));
+    version1 = new Version1CatchUp(loop, metadata);
+    committedSteps.add(new Step(metadata.getExpiryTimeMillis(), metadata.getTableChangeVersion()));
     target = new ExtrapolatedTime(loop);
-    target.setMillis(termStartMillis);
-    limitNanos = loop.getMonotonicNanos();
+    target.setMillis(metadata.getExpiryTimeMillis());
+    limit = new ExtrapolatedTime(loop);
   }
 
-  /**
-   * Advances to the time that a majority of the machines say has passed.
-   *
-   * @param serverLimitMillis the highest limit that a running server holds, or 0
-   * @param rejectedStepMillis the step of the clocks that {@code time} ignores, or 0
-   */
-  public void advanceTo(ClusterTime time, long serverLimitMillis, long rejectedStepMillis) {
-    boolean mayAdvance = ClockStepPauses.applyVote(metadata, time, rejectedStepMillis);
-    if (time.getLatestMillis() != 0) {
-      // Until a new cluster has a table, most of its machines may not have registered.
-      boolean hasTables = metadata.streamStoredTables().findAny().isPresent();
-      // The limit follows the upper bound, which a minority's slow clocks cannot lower.
-      limitMillis =
-          hasTables
-              ? Math.min(time.getLatestMillis(), computeReachableMillis(time, serverLimitMillis))
-              : time.getEarliestMillis();
-      limitNanos = loop.getMonotonicNanos();
-      if (hasTables && mayAdvance) {
-        updateTarget(time);
-      }
+  private boolean isVersion1() {
+    return !metadata.getClusterVersion().isEnabled(Feature.TIME_CONFIRMATION);
+  }
+
+  /** Advances to the time that a majority of the machines say has passed. Call it at each tick. */
+  public void advanceToVote() {
+    if (isCommittingConfirmation) {
+      return;
     }
-    if (mayAdvance && target.isSet() && !isPrecise(time)) {
-      // Running servers have measured the interval in which no coordinator was active.
-      target.advanceTo(Math.min(time.getInitialMillis(), serverLimitMillis));
+    ClusterTime time = clocks.getTime();
+    long serverLimitMillis = clocks.findExpiryLimitMillis();
+    if (clocks.getRejectedStepMillis() > metadata.getRejectedStepMillis()) {
+      metadata.setRejectedStepMillis(clocks.getRejectedStepMillis());
+    }
+    // Until a new cluster has a table, most of its machines may not have registered.
+    boolean hasTables = metadata.streamStoredTables().findAny().isPresent();
+    boolean mayAdvance = true;
+    if (isVersion1()) {
+      mayAdvance = version1.applyVote(time, clocks.getRejectedStepMillis());
+      if (time.getLatestMillis() != 0) {
+        limit.setMillis(version1.advanceLimit(time, serverLimitMillis, hasTables));
+      }
+    } else if (hasTables || target.isSet()) {
+      advanceLimit(time, serverLimitMillis, hasTables);
+    }
+    if (mayAdvance) {
+      updateTarget(time, serverLimitMillis, hasTables);
     }
     commitStep(target.getMillis());
     if (target.isSet()) {
-      votedMillis = isPrecise(time) ? time.getEarliestMillis() : time.getInitialMillis();
-      hasAdvancedToVote |= mayAdvance && votedMillis != 0;
+      votedMillis = getVotedMillis(time);
     }
     if (!hasCaughtUp && time.getInitialMillis() != 0) {
       committer.runAfterCommit(() -> hasCaughtUp = true);
     }
   }
 
-  private static boolean isPrecise(ClusterTime time) {
+  private void advanceLimit(ClusterTime time, long serverLimitMillis, boolean hasTables) {
+    limit.advanceTo(Math.max(target.getMillis(), serverLimitMillis));
+    // After a rejected step, even a short gap may be that step, which must not age any data.
+    long maxGapMillis = metadata.getRejectedStepMillis() == 0 ? MAX_RESTART_GAP_MILLIS : 0;
+    if (!hasTables
+        || TimeGap.computeLengthMillis(time.getEarliestMillis(), limit.getMillis())
+            <= maxGapMillis) {
+      limit.advanceTo(time.getEarliestMillis());
+      if (clocks.getRejectedStepMillis() == 0
+          && metadata.getRejectedStepMillis() != 0
+          && isPrecise(time)) {
+        metadata.setRejectedStepMillis(0);
+      }
+    }
+  }
+
+  private void updateTarget(ClusterTime time, long serverLimitMillis, boolean hasTables) {
+    long earliestMillis = time.getEarliestMillis();
+    if (hasTables && time.getLatestMillis() != 0) {
+      // The lower bound of an imprecise vote may be the reading of one slow clock.
+      target.setMillis(
+          Math.min(
+              limit.getMillis(),
+              isPrecise(time) ? earliestMillis : Math.max(earliestMillis, target.getMillis())));
+    }
+    if (target.isSet() && !isPrecise(time)) {
+      // Running servers have measured the interval in which no coordinator was active.
+      target.advanceTo(Math.min(time.getInitialMillis(), serverLimitMillis));
+    }
+  }
+
+  static boolean isPrecise(ClusterTime time) {
     return time.getLatestMillis() != 0
         && new Interval(time.getEarliestMillis(), time.getLatestMillis()).isWithinTolerance();
   }
 
-  private void updateTarget(ClusterTime time) {
-    long earliestMillis = time.getEarliestMillis();
-    // The lower bound of an imprecise vote may be the reading of one slow clock.
-    target.setMillis(
-        Math.min(
-            limitMillis,
-            isPrecise(time) ? earliestMillis : Math.max(earliestMillis, target.getMillis())));
+  static long getVotedMillis(ClusterTime time) {
+    return isPrecise(time) ? time.getEarliestMillis() : time.getInitialMillis();
   }
 
   /**
@@ -145,6 +171,19 @@ public final class ExpiryTime {
     return votedMillis;
   }
 
+  private long getGapMillis() {
+    return isVersion1() ? 0 : TimeGap.computeLengthMillis(votedMillis, limit.getMillis());
+  }
+
+  /** Returns the status of the clocks, with the gap that needs a confirmation. */
+  public ClockStatus getStatus() {
+    return clocks.getStatus().toBuilder()
+        .setUnconfirmedGapMillis(getGapMillis())
+        .setStoredStepMillis(metadata.getRejectedStepMillis())
+        .setVotedMillis(clocks.findVotedMillis())
+        .build();
+  }
+
   /**
    * Returns why the expiry time may still omit the period without a coordinator, or null. A command
    * that stores or pauses a cutoff must wait, or it revives the cells that expired in that period.
@@ -153,9 +192,61 @@ public final class ExpiryTime {
     if (votedMillis == 0) {
       return "the cluster time is not known yet";
     }
-    return hasAdvancedToVote
-        ? null
-        : "after a rejected clock step, expiry waits for a majority of the clocks; see 'rowshard status'";
+    return isVersion1() ? version1.findCutoffWaitReason() : null;
+  }
+
+  /** Fails during a gap, on which {@code subject} depends. */
+  public void requireConfirmedTime(String subject) throws RpcException {
+    if (getGapMillis() != 0) {
+      // A majority of the clocks may still close the gap.
+      throw isPrecise(clocks.getTime())
+          ? new RpcException(Code.TIME_UNCONFIRMED, subject + " " + TimeGap.ADVICE)
+          : new RpcException(Code.UNAVAILABLE, ClockMonitor.NO_MAJORITY_REASON);
+    }
+  }
+
+  /**
+   * Moves the expiry time across a gap or a rejected step to {@code timeMillis}, if there is one.
+   *
+   * <p>The gap adds nothing to the age of idempotency keys, because workers replay their events
+   * after an outage. Timestamps lagged by a rejected step, so that part adds nothing to the age of
+   * cells either, unless {@code discardsStep}.
+   */
+  void confirmTime(long timeMillis, boolean discardsStep) {
+    if (TimeGap.computeLengthMillis(timeMillis, limit.getMillis()) == 0) {
+      return;
+    }
+    long startMillis = Math.max(target.getMillis(), metadata.getExpiryTimeMillis());
+    long stepMillis =
+        discardsStep
+            ? 0
+            : Math.max(metadata.getRejectedStepMillis(), clocks.computeStepMillis(timeMillis));
+    long stepStartMillis = Math.max(startMillis, timeMillis - stepMillis);
+    ClockStepPauses.addPauses(metadata, startMillis, stepStartMillis, /* isKeysOnly= */ true);
+    ClockStepPauses.addPauses(metadata, stepStartMillis, timeMillis, /* isKeysOnly= */ false);
+    metadata.setRejectedStepMillis(0);
+    target.setMillis(timeMillis);
+    commitStep(timeMillis);
+    LOG.info(
+        "Confirming a gap in the cluster time: gap_ms={} rejected_step_ms={}",
+        timeMillis - startMillis,
+        timeMillis - stepStartMillis);
+    // If servers learned the limit first, the next term could advance to it without the pauses.
+    isCommittingConfirmation = true;
+    committer.runAfterCommit(
+        () -> {
+          isCommittingConfirmation = false;
+          limit.advanceTo(target.getMillis());
+          clocks.acceptTime(target.getMillis());
+        });
+  }
+
+  boolean isCommittingConfirmation() {
+    return isCommittingConfirmation;
+  }
+
+  long getLimitMillis() {
+    return limit.getMillis();
   }
 
   private void commitStep(long targetMillis) {
@@ -166,28 +257,15 @@ public final class ExpiryTime {
     }
   }
 
-  private long computeReachableMillis(ClusterTime time, long serverLimitMillis) {
-    long expiryMillis = metadata.getExpiryTimeMillis();
-    boolean isVoteTrusted =
-        expiryMillis == 0 || time.getEarliestMillis() - expiryMillis <= MAX_UNMEASURED_GAP_MILLIS;
-    return Longs.max(
-        Math.max(limitMillis, termStartMillis) + MAX_RATE * getLimitAgeMillis(),
-        expiryMillis,
-        serverLimitMillis,
-        isVoteTrusted ? time.getEarliestMillis() : 0);
-  }
-
-  private long getLimitAgeMillis() {
-    return NANOSECONDS.toMillis(loop.getMonotonicNanos() - limitNanos);
-  }
-
-  /** Adds {@code time} and the expiry time to a response for the owner of the open {@code log}. */
-  public void addTimes(HeartbeatResponse.Builder response, Log log, ClusterTime time) {
-    // A server opens its ranges once it has a time, and must not serve what expired during an
-    // outage.
-    response.setTime(hasCaughtUp ? time : time.toBuilder().clearInitialMillis().build());
-    if (limitMillis != 0) {
-      response.setExpiryLimitMillis(limitMillis + getLimitAgeMillis());
+  /**
+   * Adds the cluster time and the expiry time to a response for the owner of the open {@code log}.
+   */
+  public void addTimes(HeartbeatResponse.Builder response, Log log) {
+    ClusterTime.Builder time = clocks.getTime().toBuilder();
+    if (!hasCaughtUp) {
+      // A server opens its ranges once it has a time, and must not serve what expired during an
+      // outage.
+      time.clearInitialMillis();
     }
     long committedMillis = 0;
     for (Step step : committedSteps) {
@@ -196,6 +274,8 @@ public final class ExpiryTime {
       }
     }
     response
+        .setTime(isVersion1() ? Version1CatchUp.addMeasuredTime(time, clocks) : time)
+        .setExpiryLimitMillis(limit.getMillis())
         .setExpiryTimeMillis(committedMillis)
         .setRetentionTimeMillis(Math.min(committedMillis, snapshotTimeMillis.getAsLong()));
   }

@@ -4,6 +4,7 @@ import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.clock.ClockMonitor;
 import io.rowshard.coordinator.clock.ExpiryTime;
+import io.rowshard.coordinator.clock.TimeConfirmation;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
@@ -120,7 +121,7 @@ public final class AdminService {
                   CertificateReport.listExpiredCertificates(
                       config, network, metadata, loop.getWallClockMillis()))
               .setClusterVersion(metadata.getClusterVersion().getNumber())
-              .setClocks(clocks.getStatus());
+              .setClocks(expiryTime.getStatus());
       replicas.addToStatus(status);
       respond(responder, AdminResponse.newBuilder().setStatus(status));
       return;
@@ -218,14 +219,10 @@ public final class AdminService {
       }
       case CREATE_SNAPSHOT -> {
         snapshots.validateCreation(request.getCreateSnapshot(), baseVersion);
-        return () ->
-            snapshots.advanceCreation(
-                request.getCreateSnapshot(),
-                expiryTime.getVotedMillis(),
-                expiryTime.findCutoffWaitReason());
+        return () -> snapshots.advanceCreation(request.getCreateSnapshot(), expiryTime);
       }
       case RESTORE_SNAPSHOT -> {
-        long timeMillis = clocks.findPreciseLatestMillis();
+        long timeMillis = findRestoreTimeMillis();
         return awaitOpenRanges(
             snapshots.restoreTable(request.getRestoreSnapshot(), baseVersion, timeMillis));
       }
@@ -243,6 +240,9 @@ public final class AdminService {
         tables.startPurge(
             request.getStartPurge().getTableName(), baseVersion, expiryTime.getVotedMillis());
         return COMPLETE;
+      }
+      case CONFIRM_TIME -> {
+        return new TimeConfirmation(metadata, clocks, expiryTime, request)::advanceCommand;
       }
       case SPLIT_RANGE -> {
         return startSplit(request.getSplitRange());
@@ -265,8 +265,10 @@ public final class AdminService {
         }
       }
       case CHANGE_TABLE -> {
-        if (request.getChangeTable().getReplaceSchema().hasTimeToLiveMillis()) {
-          requireCurrentCutoffs();
+        AdminRequest.ChangeTable.ReplaceSchema schema = request.getChangeTable().getReplaceSchema();
+        if (schema.hasTimeToLiveMillis()) {
+          requireCurrentCutoffs(
+              metadata.getTable(request.getChangeTable().getName()), schema.getTimeToLiveMillis());
         }
         conditionalChanges.applyChange(request.getChangeTable());
         Table table = metadata.getTable(request.getChangeTable().getName());
@@ -275,8 +277,11 @@ public final class AdminService {
         }
       }
       case ALTER_TABLE -> {
-        requireCurrentCutoffs();
-        metadata.applyOnce(id, () -> tables.alterTable(request.getAlterTable(), baseVersion));
+        AdminRequest.AlterTable change = request.getAlterTable();
+        requireCurrentCutoffs(
+            change.hasTimeToLiveMillis() ? metadata.getTable(change.getTableId()) : null,
+            change.getTimeToLiveMillis());
+        metadata.applyOnce(id, () -> tables.alterTable(change, baseVersion));
       }
       case SET_GRANT ->
           metadata.applyOnce(id, () -> tables.setGrant(request.getSetGrant(), baseVersion));
@@ -289,7 +294,19 @@ public final class AdminService {
     return () -> TableChangeEnforcer.findWaitReason(metadata, changeVersion);
   }
 
-  private void requireCurrentCutoffs() throws RpcException {
+  /** Expiry of a restored table resumes at this time, so it must not be ahead of the true time. */
+  private long findRestoreTimeMillis() throws RpcException {
+    expiryTime.requireConfirmedTime("a restore");
+    return clocks.findPreciseLatestMillis();
+  }
+
+  /** Precedes a change of lifetimes that sets the time to live of {@code table}, if not null. */
+  private void requireCurrentCutoffs(@Nullable Table table, long newTimeToLiveMillis)
+      throws RpcException {
+    long timeToLiveMillis = table == null ? 0 : table.getInfo().getOptions().getTimeToLiveMillis();
+    if (timeToLiveMillis != 0 && timeToLiveMillis != newTimeToLiveMillis) {
+      expiryTime.requireConfirmedTime("a change of the time to live");
+    }
     String waitReason = expiryTime.findCutoffWaitReason();
     if (waitReason != null) {
       throw new RpcException(Code.UNAVAILABLE, waitReason);
@@ -349,7 +366,7 @@ public final class AdminService {
       case IMPORT_RANGE -> backups.importRange(snapshotId, command.getImportRange());
       case FINISH_IMPORT ->
           backups
-              .finishImport(snapshotId, clocks.findPreciseLatestMillis())
+              .finishImport(snapshotId, findRestoreTimeMillis())
               .forEach(table -> waits.add(awaitOpenRanges(table)));
       case STEP_NOT_SET ->
           throw new RpcException(Code.INVALID_ARGUMENT, "the backup command has no known step");

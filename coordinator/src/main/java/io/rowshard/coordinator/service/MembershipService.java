@@ -2,7 +2,6 @@ package io.rowshard.coordinator.service;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.rowshard.coordinator.clock.ClockMonitor;
 import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.health.FailureDetector;
 import io.rowshard.coordinator.metadata.GroupCommitter;
@@ -41,7 +40,6 @@ public final class MembershipService {
   private final Assigner assigner;
   private final FailureDetector detector;
   private final OpenFailurePolicy openFailurePolicy;
-  private final ClockMonitor clocks;
   private final ExpiryTime expiryTime;
   private final ReplicaService replicas;
 
@@ -51,7 +49,6 @@ public final class MembershipService {
       Assigner assigner,
       FailureDetector detector,
       OpenFailurePolicy openFailurePolicy,
-      ClockMonitor clocks,
       ExpiryTime expiryTime,
       ReplicaService replicas) {
     this.metadata = metadata;
@@ -59,7 +56,6 @@ public final class MembershipService {
     this.assigner = assigner;
     this.detector = detector;
     this.openFailurePolicy = openFailurePolicy;
-    this.clocks = clocks;
     this.expiryTime = expiryTime;
     this.replicas = replicas;
   }
@@ -157,7 +153,7 @@ public final class MembershipService {
     if (request.getDiskFull() != server.info.getDiskFull()) {
       metadata.putServer(server.info.toBuilder().setDiskFull(request.getDiskFull()));
     }
-    expiryTime.addTimes(response, log, clocks.getTime());
+    expiryTime.addTimes(response, log);
     // Only committed transactions add to this list, so the response need not wait.
     server
         .garbageFileIds

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
@@ -92,13 +93,8 @@ public final class SnapshotService {
     }
   }
 
-  /**
-   * Returns what the creation waits for, or null if the snapshot is complete.
-   *
-   * @param cutoffWaitReason if not null, why tables with a time to live must wait
-   */
-  @Nullable String advanceCreation(
-      AdminRequest.CreateSnapshot command, long timeMillis, @Nullable String cutoffWaitReason)
+  /** Returns what the creation waits for, or null if the snapshot is complete. */
+  @Nullable String advanceCreation(AdminRequest.CreateSnapshot command, ExpiryTime expiryTime)
       throws RpcException {
     Snapshot existing = metadata.getSnapshot(command.getName());
     if (existing != null && (existing.isComplete() || existing.isImported())) {
@@ -126,13 +122,17 @@ public final class SnapshotService {
             .formatted(source.openingRangeCount, source.getInfo().getName());
       }
     }
+    long timeMillis = expiryTime.getVotedMillis();
     if (timeMillis == 0) {
       return "the cluster time is not known yet";
     }
-    if (cutoffWaitReason != null
-        && sources.stream()
-            .anyMatch(source -> source.getInfo().getOptions().getTimeToLiveMillis() > 0)) {
-      return cutoffWaitReason;
+    if (sources.stream()
+        .anyMatch(source -> source.getInfo().getOptions().getTimeToLiveMillis() > 0)) {
+      expiryTime.requireConfirmedTime("a snapshot of a table with a time to live");
+      String waitReason = expiryTime.findCutoffWaitReason();
+      if (waitReason != null) {
+        return waitReason;
+      }
     }
     checkCoordinatorCapacity(sources);
     metadata

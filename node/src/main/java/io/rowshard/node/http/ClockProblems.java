@@ -1,14 +1,15 @@
 package io.rowshard.node.http;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
 
-import io.rowshard.node.config.ValueType;
 import io.rowshard.protocol.proto.ClockStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Describes what an operator must correct about the machines' wall clocks. */
-final class ClockProblems {
+public final class ClockProblems {
   private ClockProblems() {}
 
   static List<String> listProblems(ClockStatus clocks) {
@@ -25,8 +26,13 @@ final class ClockProblems {
     }
     if (clocks.getRejectedStepMillis() > 0) {
       problems.add(
-          "the cluster time ignores a forward step of %s of most servers' clocks; correct the clocks, or if they are correct, stop all nodes and start them again"
+          "the cluster time ignores a forward step of %s of most servers' clocks; correct the clocks, or if they are correct, run 'rowshard confirm-time'"
               .formatted(formatMillis(clocks.getRejectedStepMillis())));
+    }
+    if (clocks.getUnconfirmedGapMillis() > 0) {
+      problems.add(
+          "the clocks are %s past the confirmed time, so requests for cells that may have expired fail; correct the clocks, or if they are correct, run 'rowshard confirm-time'"
+              .formatted(formatMillis(clocks.getUnconfirmedGapMillis())));
     }
     for (ClockStatus.Skew skew : clocks.getSkewsList()) {
       problems.add(
@@ -40,8 +46,17 @@ final class ClockProblems {
     return problems;
   }
 
-  private static String formatMillis(long millis) {
-    return ValueType.formatQuantity(
-        SECONDS.toNanos(Math.round(millis / 1e3)), ValueType.TIME_UNITS);
+  /** Formats a duration, rounded to seconds, such as {@code 8d 2m 13s}. */
+  public static String formatMillis(long millis) {
+    Duration duration = Duration.ofSeconds(Math.round(millis / 1e3));
+    String text =
+        Stream.of(
+                duration.toDays() + "d",
+                duration.toHoursPart() + "h",
+                duration.toMinutesPart() + "m",
+                duration.toSecondsPart() + "s")
+            .filter(part -> !part.startsWith("0"))
+            .collect(joining(" "));
+    return text.isEmpty() ? "0s" : text;
   }
 }

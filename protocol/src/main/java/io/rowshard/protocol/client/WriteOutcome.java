@@ -84,7 +84,12 @@ public enum WriteOutcome {
    * As {@link #REJECTED}, because an accepted loss may include the idempotency key. As a refusal,
    * it would cost the rest of its batch one attempt for each such key.
    */
-  REPAIR_PENDING(14);
+  REPAIR_PENDING(14),
+  /**
+   * As {@link #REJECTED}, for the cause of {@link #TIME_UNCONFIRMED}. It lets the batch continue,
+   * so it replaces that refusal for a read-modify-write if the client supports cluster version 2.
+   */
+  EXPIRY_DISPUTED(15);
 
   public static final int RESPONSE_HEADER_BYTES = 20;
   public static final int ENTRY_HEADER_BYTES = 13;

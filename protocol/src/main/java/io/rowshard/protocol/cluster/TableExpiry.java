@@ -15,14 +15,17 @@ public final class TableExpiry {
     long timeToLiveMillis = table.getOptions().getTimeToLiveMillis();
     return Math.max(
         table.getExpiredBeforeMillis(),
-        timeToLiveMillis > 0 ? subtractAge(table, expiryTimeMillis, timeToLiveMillis) : 0);
+        timeToLiveMillis > 0
+            ? subtractAge(table, expiryTimeMillis, timeToLiveMillis, /* isKey= */ false)
+            : 0);
   }
 
   public static long computeKeyCutoffMillis(TableInfo table, long expiryTimeMillis) {
     long retentionMillis = table.getOptions().getIdempotencyKeyRetentionMillis();
     long ageMillis = retentionMillis > 0 ? retentionMillis : Limits.DEFAULT_KEY_RETENTION_MILLIS;
     return Math.max(
-        table.getKeysExpiredBeforeMillis(), subtractAge(table, expiryTimeMillis, ageMillis));
+        table.getKeysExpiredBeforeMillis(),
+        subtractAge(table, expiryTimeMillis, ageMillis, /* isKey= */ true));
   }
 
   /**
@@ -122,9 +125,11 @@ public final class TableExpiry {
   }
 
   /**
-   * Returns the time {@code ageMillis} before {@code expiryTimeMillis}, not counting the pauses.
+   * Returns the time {@code ageMillis} before {@code expiryTimeMillis}, not counting the pauses
+   * that apply to an idempotency key or to a cell.
    */
-  private static long subtractAge(TableInfo table, long expiryTimeMillis, long ageMillis) {
+  private static long subtractAge(
+      TableInfo table, long expiryTimeMillis, long ageMillis, boolean isKey) {
     long timeMillis = computeTableTimeMillis(table, expiryTimeMillis);
     long cutoffMillis = timeMillis - ageMillis;
     for (int index = table.getExpiryPausesCount() - 1; index >= 0; index--) {
@@ -135,7 +140,7 @@ public final class TableExpiry {
         // A snapshot can start before the expiry time has passed the step.
         endMillis = Math.min(endMillis, table.getExpiryPauses(index + 1).getStartMillis());
       }
-      if (cutoffMillis < endMillis + pause.getLeadMillis()) {
+      if ((isKey || !pause.getKeysOnly()) && cutoffMillis < endMillis + pause.getLeadMillis()) {
         cutoffMillis -= Math.max(0, endMillis - pause.getStartMillis());
       }
     }

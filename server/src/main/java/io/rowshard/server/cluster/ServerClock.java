@@ -2,9 +2,12 @@ package io.rowshard.server.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.rowshard.protocol.Feature;
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.cluster.ExtrapolatedTime;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.cluster.TimeEstimate;
+import io.rowshard.protocol.cluster.TimeGap;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.runtime.EventLoop;
@@ -29,19 +32,24 @@ public final class ServerClock implements StorageClock {
   private final TimeEstimate time;
   private final TimestampClock timestamps;
 
-  /** Held for the next coordinator, as is {@link #expiryLimit}. */
-  private final ExtrapolatedTime measuredTime;
+  private final FeatureGate features;
 
+  /** Only heartbeats of cluster version 1 set this. */
+  private final ExtrapolatedTime version1MeasuredTime;
+
+  /** The coordinator's confirmed time, which the next coordinator needs too. */
   private final ExtrapolatedTime expiryLimit;
+
   private final ExtrapolatedTime extrapolatedExpiryTime;
   private final CompletableFuture<Void> firstMeasurement = new CompletableFuture<>();
   private long expiryTimeMillis;
   private long retentionTimeMillis;
 
-  public ServerClock(EventLoop loop) {
+  public ServerClock(EventLoop loop, FeatureGate features) {
+    this.features = features;
     time = new TimeEstimate(loop);
     timestamps = new TimestampClock(loop);
-    measuredTime = new ExtrapolatedTime(loop);
+    version1MeasuredTime = new ExtrapolatedTime(loop);
     expiryLimit = new ExtrapolatedTime(loop);
     extrapolatedExpiryTime = new ExtrapolatedTime(loop);
   }
@@ -57,9 +65,31 @@ public final class ServerClock implements StorageClock {
     return timestamps.chooseTimestampMillis(time.getMillis());
   }
 
-  /** Returns the highest {@code measured_millis} of a heartbeat, advanced to the present, or 0. */
+  private boolean isVersion1() {
+    return !features.isEnabled(Feature.TIME_CONFIRMATION);
+  }
+
+  /**
+   * Returns the time beyond which the next coordinator rejects a step of the clocks, or 0. During a
+   * gap, the cluster time follows the clocks, so there is none.
+   */
   public long getMeasuredMillis() {
-    return measuredTime.getMillis();
+    if (isVersion1()) {
+      return version1MeasuredTime.getMillis();
+    }
+    return isSet() && !hasUnconfirmedGap()
+        ? Math.max(time.getMillis(), getLatestConfirmedMillis())
+        : 0;
+  }
+
+  private long getLatestConfirmedMillis() {
+    return Math.max(expiryLimit.getMillis(), extrapolatedExpiryTime.getMillis());
+  }
+
+  /** Returns whether overdue cells wait for an operator, instead of for the next heartbeats. */
+  public boolean hasUnconfirmedGap() {
+    return !isVersion1()
+        && TimeGap.computeLengthMillis(time.getMillis(), getLatestConfirmedMillis()) != 0;
   }
 
   /** Returns the last {@code expiry_limit_millis} of a heartbeat, advanced to the present, or 0. */
@@ -72,8 +102,7 @@ public final class ServerClock implements StorageClock {
    * not closed yet. Wrong clocks may have caused that gap.
    */
   public long getConfirmedTimeMillis() {
-    return Math.min(
-        time.getMillis(), Math.max(expiryLimit.getMillis(), extrapolatedExpiryTime.getMillis()));
+    return Math.min(time.getMillis(), getLatestConfirmedMillis());
   }
 
   @Override
@@ -81,12 +110,15 @@ public final class ServerClock implements StorageClock {
     return expiryTimeMillis;
   }
 
-  /** No cell is overdue merely because the coordinator lets expiry lag after a long outage. */
+  /** No cell is overdue merely because two estimates of the time differ by their error. */
   @Override
   public long getDueExpiryTimeMillis() {
-    return Math.min(
-        extrapolatedExpiryTime.getMillis() - TableExpiry.STEP_MILLIS,
-        time.getMillis() - MAX_EXPIRY_DELAY_MILLIS);
+    long nowMillis = time.getMillis();
+    long expectedMillis = extrapolatedExpiryTime.getMillis();
+    long dueMillis = nowMillis - MAX_EXPIRY_DELAY_MILLIS;
+    return TimeGap.computeLengthMillis(nowMillis, expectedMillis) == 0 || isVersion1()
+        ? Math.min(expectedMillis - TableExpiry.STEP_MILLIS, dueMillis)
+        : dueMillis;
   }
 
   @Override
@@ -108,11 +140,13 @@ public final class ServerClock implements StorageClock {
     advanceExpiryTime(response.getExpiryTimeMillis());
     retentionTimeMillis = Math.max(retentionTimeMillis, response.getRetentionTimeMillis());
     ClusterTime reported = response.getTime();
-    if (response.getExpiryLimitMillis() != 0) {
+    if (!isVersion1()) {
+      expiryLimit.advanceTo(response.getExpiryLimitMillis());
+    } else if (response.getExpiryLimitMillis() != 0) {
       expiryLimit.setMillis(response.getExpiryLimitMillis());
     }
     if (roundTripNanos <= MAX_INITIAL_ROUND_TRIP_NANOS) {
-      measuredTime.advanceTo(reported.getMeasuredMillis());
+      version1MeasuredTime.advanceTo(reported.getMeasuredMillis());
     }
     if (reported.getLatestMillis() != 0) {
       timestamps.addMeasurement(

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.client.ScanPage;
+import io.rowshard.protocol.cluster.TimeGap;
 import io.rowshard.protocol.proto.CancelReadRequest;
 import io.rowshard.protocol.proto.CellSelection;
 import io.rowshard.protocol.proto.Empty;
@@ -29,11 +30,13 @@ import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.storage.ParsedSelection;
 import io.rowshard.storage.RangeStore;
+import io.rowshard.storage.entry.OverdueCellException;
 import java.util.IntSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -75,6 +78,7 @@ public final class ReadProcessor {
   private final EventLoop loop;
   private final Admission admission;
   private final ReadContext context;
+  private final BooleanSupplier hasUnconfirmedGap;
   private final PagePrefetcher prefetcher;
   private final ReadOperations operations;
 
@@ -94,7 +98,9 @@ public final class ReadProcessor {
       RangeTable ranges,
       GroupCommitter groups,
       LongSupplier snapshotBytes,
+      BooleanSupplier hasUnconfirmedGap,
       ServerMetrics metrics) {
+    this.hasUnconfirmedGap = hasUnconfirmedGap;
     this.loop = loop;
     this.admission = admission;
     context = new ReadContext(loop, admission, ranges, groups, snapshotBytes, metrics);
@@ -426,7 +432,11 @@ public final class ReadProcessor {
           },
           failure -> {
             resizeReservation(0);
-            responder.fail(Code.UNAVAILABLE, "the read failed: " + failure.getMessage());
+            if (failure instanceof OverdueCellException && hasUnconfirmedGap.getAsBoolean()) {
+              responder.fail(Code.TIME_UNCONFIRMED, TimeGap.CELL_MESSAGE);
+            } else {
+              responder.fail(Code.UNAVAILABLE, "the read failed: " + failure.getMessage());
+            }
             tracked.finish();
           });
     }

@@ -39,7 +39,8 @@ public record RetainedOutcome(
           WriteOutcome.UNKNOWN,
           WriteOutcome.KEY_CONFLICT,
           WriteOutcome.KEY_EXPIRED,
-          WriteOutcome.REPAIR_PENDING);
+          WriteOutcome.REPAIR_PENDING,
+          WriteOutcome.EXPIRY_DISPUTED);
 
   public RetainedOutcome {
     checkArgument(STORED_OUTCOMES.contains(outcome), "outcome %s cannot be retained", outcome);

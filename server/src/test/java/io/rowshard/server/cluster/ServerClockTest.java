@@ -3,6 +3,7 @@ package io.rowshard.server.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.simulator.SimulatedProcess;
@@ -14,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class ServerClockTest {
   private final SimulatedProcess process = new Simulation(1).addMachine("server").startProcess();
-  private final ServerClock clock = new ServerClock(process);
+  private final ServerClock clock = new ServerClock(process, ClusterVersion.LATEST);
   private final long trueMillis = process.getWallClockMillis();
 
   /** Applies a heartbeat whose times have these offsets from the true time. */

@@ -66,6 +66,7 @@ final class ReadProcessorTest {
             new GroupCommitter(
                 server, server.getNetwork().getAllocator(), budget.log(), log, metrics, () -> {}),
             () -> 0,
+            () -> false,
             metrics);
     RpcServer rpc = new RpcServer(server.getNetwork(), 16 << 20);
     rpc.register(

@@ -114,6 +114,7 @@ final class WriteProcessorTest {
                 writeAdmission,
                 (mutation, table, redo) -> redo.writeLong(mutation.getSequence()),
                 table -> 0,
+                () -> false,
                 pendingRecords,
                 metrics));
     RpcServer rpc = new RpcServer(server.getNetwork(), 16 << 20);

@@ -72,6 +72,9 @@ public final class ClusterSimulation {
   /** Covers the storage engine's own slice of 1 ms, and one indivisible mutation or page. */
   private static final Duration MAX_SLICE_OVERRUN = Duration.ofMillis(2);
 
+  /** Exceeds the gap that a restart closes without a confirmation. */
+  private static final Duration LONG_OUTAGE = Duration.ofMinutes(16);
+
   private static final Duration FILE_MAINTENANCE_TIMEOUT = Duration.ofMinutes(2);
 
   private final Simulation simulation;
@@ -158,6 +161,14 @@ public final class ClusterSimulation {
       restartAfterPowerLoss();
     }
     resolveUnknownWrites();
+    // In cluster version 1, expiry is late after a long outage.
+    if (cluster.isFinalized() && choices.isChosen(0.1)) {
+      restartAfterLongOutage();
+    }
+    if (!faults.getClockFaults().wereMostClocksCorrect()) {
+      // A restart after a rejected step leaves a gap. Without either, none may need a confirmation.
+      cluster.waitUntilAbsent(operator::confirmTime, RECOVERY_TIMEOUT);
+    }
     if (choices.isChosen(losesShards ? 0.6 : 0.3)) {
       cluster.getCounts().increment("check.file_maintenance");
       cluster.waitUntilAbsent(this::findFileProblem, FILE_MAINTENANCE_TIMEOUT);
@@ -444,6 +455,17 @@ public final class ClusterSimulation {
     cluster.getNodes().forEach(node -> node.getMachine().cutPower());
     cluster.getNodes().forEach(Node::start);
     recoverRanges();
+  }
+
+  /** The clients use the cluster during the gap that the outage leaves. */
+  private void restartAfterLongOutage() {
+    LOG.info("Stopping the healed cluster for {}", LONG_OUTAGE);
+    cluster.getCounts().increment("check.long_outage");
+    cluster.getNodes().forEach(Node::kill);
+    simulation.runFor(LONG_OUTAGE);
+    cluster.getNodes().forEach(Node::start);
+    verifyLiveness();
+    cluster.waitUntilAbsent(operator::confirmTime, RECOVERY_TIMEOUT);
   }
 
   private void unblockRecoveries() {

@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.node.http.StatusReport;
 import io.rowshard.protocol.proto.BlockedRecovery;
+import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.simulator.Simulation;
@@ -69,6 +70,24 @@ final class Operator {
     CompletableFuture<ClusterStatus> status = admin.getClusterStatus();
     if (tryAwait(status)) {
       listServersWithLostReplicas(status.join()).forEach(server -> tryAwait(declareLost(server)));
+    }
+  }
+
+  /**
+   * Confirms the time if the status reports a gap. All clocks must be correct. Returns null once no
+   * gap remains, or else the reason for the delay.
+   */
+  @Nullable String confirmTime() {
+    try {
+      ClockStatus clocks = simulation.await(admin.getClusterStatus()).getClocks();
+      if (clocks.getUnconfirmedGapMillis() > 0) {
+        LOG.info("Confirming the time");
+        cluster.getCounts().increment("command.confirm_time");
+        simulation.await(admin.confirmTime(/* discardsStep= */ choices.isChosen(0.5)));
+      }
+      return clocks.getMajorityMissing() ? "no majority agrees on the time" : null;
+    } catch (CompletionException e) {
+      return String.valueOf(e.getCause());
     }
   }
 

@@ -5,23 +5,25 @@ import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createIncrement;
 import static io.rowshard.testing.simulation.Scenario.createPut;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.rowshard.client.Put;
-import io.rowshard.client.Row;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.node.http.StatusReport;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A forward step of all clocks, which the cluster rejects until all nodes restart. */
+/** A forward step of all clocks, which the cluster rejects until an operator confirms it. */
 @ForEachSeed
 final class AcceptedClockStepScenarioTest {
   private static final Duration STEP = Duration.ofMinutes(10);
@@ -66,6 +68,14 @@ final class AcceptedClockStepScenarioTest {
     simulation.runFor(age.minusMillis(scenario.observerProcess.getWallClockMillis() - writeMillis));
   }
 
+  private void confirmTime() {
+    simulation.await(scenario.getAdmin().confirmTime(/* discardsStep= */ false));
+  }
+
+  private void assertReadIsRefused() {
+    assertThatThrownBy(() -> isRowVisible(TABLE)).hasMessageContaining("rowshard confirm-time");
+  }
+
   private void assertLifetimeIsExact() {
     runUntilAge(LIFETIME.minus(MARGIN));
     assertThat(isRowVisible(TABLE)).isTrue();
@@ -87,8 +97,46 @@ final class AcceptedClockStepScenarioTest {
     }
     simulation.runFor(Duration.ofSeconds(10));
     nodes.forEach(Node::start);
+    assertReadIsRefused();
+    confirmTime();
 
     assertLifetimeIsExact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 400, 10_000})
+  void confirmationWithoutARestartKeepsTheLifetime(int failoverDelayMillis) {
+    CompletableFuture<Void> confirmation =
+        scenario.getAdmin().confirmTime(/* discardsStep= */ false);
+    simulation.runFor(Duration.ofMillis(failoverDelayMillis));
+    requireNonNull(scenario.cluster.findActiveCoordinator()).kill();
+    simulation.await(confirmation);
+
+    assertLifetimeIsExact();
+    assertThat(fetchProblems()).noneMatch(problem -> problem.contains("confirm-time"));
+  }
+
+  /** As after a suspension of all machines, in which the step has really passed. */
+  @Test
+  void discardedStepAgesCellsButNoKeys() {
+    simulation.await(scenario.getAdmin().confirmTime(/* discardsStep= */ true));
+
+    assertThat(isRowVisible(TABLE)).isFalse();
+    assertThat(saveKeyedIncrement(scenario.client).isDuplicate()).isTrue();
+  }
+
+  /** The outage cannot be distinguished from a part of the stored step. */
+  @Test
+  void stepRevertedDuringAnOutageOfAllNodesIsDiscardedByTheOperator() {
+    nodes.forEach(Node::kill);
+    stepClocks(STEP.negated());
+    runUntilAge(LIFETIME.plus(MARGIN));
+    nodes.forEach(Node::start);
+    assertReadIsRefused();
+
+    simulation.await(scenario.getAdmin().confirmTime(/* discardsStep= */ true));
+
+    assertThat(isRowVisible(TABLE)).isFalse();
   }
 
   @Test
@@ -102,9 +150,6 @@ final class AcceptedClockStepScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The next term cannot distinguish the outage from a part of the stored step",
-      withExceptions = AssertionError.class)
   void stepRevertedWithoutACoordinatorDelaysNoExpiry() {
     scenario.cluster.getCoordinators().forEach(Node::kill);
     stepClocks(STEP.negated());
@@ -121,6 +166,7 @@ final class AcceptedClockStepScenarioTest {
     nodes.forEach(Node::kill);
     stepClocks(STEP.dividedBy(2).negated());
     nodes.forEach(Node::start);
+    confirmTime();
 
     runUntilAge(LIFETIME.minus(MARGIN));
     assertThat(isRowVisible(TABLE)).isTrue();
@@ -128,9 +174,8 @@ final class AcceptedClockStepScenarioTest {
     assertThat(saveKeyedIncrement(client).isDuplicate()).isTrue();
   }
 
-  /** The total step exceeds 15 minutes, so the expiry time passes it at twice real time. */
   @Test
-  void snapshotWithinThePauseRevivesNoCell() {
+  void snapshotJustAfterThePauseRevivesNoCell() {
     stepClocks(STEP);
     runUntilAge(LIFETIME.minusSeconds(10));
     // This row keeps the run from being removed as a whole.
@@ -139,7 +184,7 @@ final class AcceptedClockStepScenarioTest {
     runUntilAge(LIFETIME.plus(MARGIN));
     nodes.forEach(Node::kill);
     nodes.forEach(Node::start);
-    simulation.runFor(Duration.ofSeconds(10));
+    confirmTime();
     simulation.await(scenario.getAdmin().createSnapshot("snapshot", List.of(TABLE)));
     simulation.runFor(Duration.ofSeconds(20));
     simulation.await(scenario.getAdmin().restoreSnapshot("snapshot", TABLE, "restored"));
@@ -154,6 +199,7 @@ final class AcceptedClockStepScenarioTest {
     simulation.await(scenario.getAdmin().restoreSnapshot("snapshot", TABLE, "restored"));
     nodes.forEach(Node::kill);
     nodes.forEach(Node::start);
+    confirmTime();
 
     runUntilAge(LIFETIME.minus(MARGIN));
     assertThat(isRowVisible("restored")).isTrue();
@@ -161,14 +207,21 @@ final class AcceptedClockStepScenarioTest {
     assertThat(isRowVisible("restored")).isFalse();
   }
 
+  /** A running cluster cannot distinguish a correction from a wrong step. */
   @Test
-  @ExpectedToFail(
-      value = "A running cluster cannot distinguish a correction from a wrong step",
-      withExceptions = AssertionError.class)
-  void timestampFollowsCorrectedClocksWithoutARestart() {
-    Row row = simulation.await(scenario.observer.get(TABLE, KEY)).orElseThrow();
+  void timestampsKeepTheMeasuredTimeUntilTheConfirmation() {
+    assertThat(scenario.readRow().getTimestamp("count"))
+        .isLessThan(writeMillis + MARGIN.toMillis());
+    assertThat(fetchProblems()).anyMatch(problem -> problem.contains("rowshard confirm-time"));
 
-    assertThat(row.getTimestamp("count"))
+    confirmTime();
+    scenario.save(createPut("after the confirmation"));
+
+    assertThat(scenario.readRow().getTimestamp("value"))
         .isGreaterThan(writeMillis + STEP.minus(MARGIN).toMillis());
+  }
+
+  private List<String> fetchProblems() {
+    return StatusReport.create(simulation.await(scenario.getAdmin().getClusterStatus())).problems();
   }
 }

@@ -7,6 +7,7 @@ import static io.rowshard.testing.simulation.Scenario.createPut;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
@@ -105,14 +106,17 @@ final class ClockStepScenarioTest {
 
   /** No node can distinguish this from an outage of 40 days. */
   @Test
-  void expiryRunsAtTwiceRealTimeAfterARestartWithAllClocksAhead() {
+  void nothingExpiresEarlyAfterARestartWithAllClocksAhead() {
     setTimeToLive(Duration.ofSeconds(100));
     restartWithClocksAhead();
-    simulation.runFor(Duration.ofSeconds(40));
-    assertThat(isRowVisible()).isTrue();
+    simulation.runFor(Duration.ofSeconds(90));
+    assertThatThrownBy(this::isRowVisible).hasMessageContaining("rowshard confirm-time");
     assertThat(saveKeyedIncrement().isDuplicate()).isTrue();
+    stepClocks(nodes, STEP.negated());
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+    assertThat(isRowVisible()).isTrue();
 
-    simulation.runFor(Duration.ofSeconds(20));
+    simulation.runFor(Duration.ofSeconds(5));
     assertThat(isRowVisible()).isFalse();
   }
 
@@ -167,6 +171,7 @@ final class ClockStepScenarioTest {
 
   @Test
   void nextOwnerAcceptsWritesAndNoDelayedCopyAfterTheCorrection() {
+    setTimeToLive(Duration.ZERO); // The increment would otherwise be refused.
     restartWithClocksAhead();
     simulation.runFor(Duration.ofSeconds(15));
     scenario.save(createPut("updates the client's estimate of the time"));
@@ -226,6 +231,7 @@ final class ClockStepScenarioTest {
 
   /** Leaves an unacknowledged outcome whose deadline is ahead by {@code clockError}. */
   private void assertPurgeFinishesAfterCorrection(Duration clockError, boolean restartsNodes) {
+    setTimeToLive(Duration.ZERO); // The increment would otherwise be refused.
     nodes.forEach(Node::kill);
     stepClocks(nodes, clockError);
     nodes.forEach(Node::start);

@@ -19,6 +19,7 @@ import io.rowshard.client.Row;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Methods;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -32,15 +33,20 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A read must not return an expired cell while the committed expiry time is behind. */
 @ForEachSeed
 final class LateExpiryScenarioTest {
-  private final Scenario scenario;
+  private final long seed;
+  private Scenario scenario;
 
   LateExpiryScenarioTest(long seed) {
-    scenario = new Scenario(seed);
+    this.seed = seed;
+    startCluster(ClusterVersion.LATEST);
+  }
+
+  private void startCluster(ClusterVersion version) {
+    scenario = new Scenario(seed, version);
     TableOptions options = TableOptions.DEFAULT.withTimeToLive(Duration.ofMinutes(1));
     scenario.simulation.await(scenario.getAdmin().alterTable(TABLE, options));
   }
@@ -172,6 +178,10 @@ final class LateExpiryScenarioTest {
     nodes.forEach(Node::start);
   }
 
+  private void confirmTime() {
+    scenario.simulation.await(scenario.getAdmin().confirmTime(/* discardsStep= */ false));
+  }
+
   /** With {@code precedesVote}, a new term receives the command before any reading of a clock. */
   private void runCommand(Supplier<CompletableFuture<?>> command, boolean precedesVote) {
     if (precedesVote) {
@@ -200,17 +210,19 @@ final class LateExpiryScenarioTest {
 
   @Test
   void snapshotAfterLongOutageHasTheCurrentTime() {
+    scenario.simulation.await(scenario.getAdmin().createTable("plain", List.of()));
     restartAfterLongOutage();
-    scenario.simulation.await(scenario.getAdmin().createSnapshot("snapshot", List.of(TABLE)));
+    scenario.simulation.await(scenario.getAdmin().createSnapshot("snapshot", List.of("plain")));
 
     assertSnapshotHasTheCurrentTime();
   }
 
   @Test
   void snapshotBeforeTheFirstVoteOfATermHasTheCurrentTime() {
+    scenario.simulation.await(scenario.getAdmin().createTable("plain", List.of()));
     restartAfterLongOutage();
     scenario.simulation.runFor(Duration.ofSeconds(10));
-    runCommand(() -> scenario.getAdmin().createSnapshot("snapshot", List.of(TABLE)), true);
+    runCommand(() -> scenario.getAdmin().createSnapshot("snapshot", List.of("plain")), true);
 
     assertSnapshotHasTheCurrentTime();
   }
@@ -223,8 +235,10 @@ final class LateExpiryScenarioTest {
         .isBetween(now.minusSeconds(5), now.plusSeconds(1));
   }
 
+  /** Later versions refuse these commands during the gap. */
   @Test
   void successiveRestoresAfterLongOutageReviveNoCell() {
+    startCluster(ClusterVersion.V1);
     scenario.simulation.runFor(Duration.ofSeconds(50));
     // This row keeps the run from being removed as a whole.
     scenario.save(new Put(TABLE, Bytes.concat(KEY, KEY)).add("value", toBytes("live")));
@@ -256,9 +270,9 @@ final class LateExpiryScenarioTest {
     scenario.simulation.runUntil(early::isDone);
 
     assertThatThrownBy(early::join).hasMessageContaining("expiry has not caught up");
-    assertThat(scenario.readText("value")).as("the clocks may be wrong").isEqualTo("first");
+    assertThatThrownBy(scenario::readRow).hasMessageContaining("rowshard confirm-time");
 
-    scenario.simulation.runFor(Duration.ofMinutes(16));
+    confirmTime();
     scenario.simulation.await(scenario.getAdmin().finishPurge(TABLE, progress -> {}));
     assertThat(scenario.simulation.await(scenario.observer.get(TABLE, KEY))).isEmpty();
   }
@@ -381,7 +395,7 @@ final class LateExpiryScenarioTest {
     restartAfterOutage(Duration.ofMinutes(16));
     assertThatThrownBy(purgeTable(TABLE)::join).hasMessageContaining("expiry has not caught up");
     scenario.simulation.await(admin.deleteSnapshot("snapshot"));
-    scenario.simulation.runFor(Duration.ofMinutes(2));
+    confirmTime();
 
     scenario.simulation.await(admin.finishPurge(TABLE, progress -> {}));
   }
@@ -395,9 +409,6 @@ final class LateExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No monotonic clock has measured the outage",
-      withExceptions = AssertionError.class)
   void firstReadAfterLongOutageReturnsNoExpiredCell() {
     restartAfterLongOutage();
 

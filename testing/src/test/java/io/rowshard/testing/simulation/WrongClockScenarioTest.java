@@ -6,6 +6,7 @@ import static io.rowshard.testing.simulation.Scenario.createIncrement;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.TableOptions;
@@ -278,7 +279,18 @@ final class WrongClockScenarioTest {
   }
 
   @Test
-  void firstReadAfterOutageReturnsNoExpiredCell() {
+  void firstReadAfterLongOutageReturnsNoExpiredCell() {
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    jumpClocks(scenario.cluster.getNodes(), Duration.ofDays(8));
+    scenario.cluster.getNodes().forEach(Node::start);
+
+    assertThatThrownBy(this::isRowVisible).hasMessageContaining("rowshard confirm-time");
+    scenario.simulation.await(scenario.getAdmin().confirmTime(/* discardsStep= */ false));
+    assertThat(isRowVisible()).isFalse();
+  }
+
+  @Test
+  void firstReadAfterShortOutageReturnsNoExpiredCell() {
     setTimeToLive(Duration.ofMinutes(7));
     scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
     scenario

@@ -453,7 +453,8 @@ public final class AsyncAdmin {
       holders.add("the unreachable servers " + status.getUnreachableServersList());
     }
     if (status.getPrecedesExpiry()) {
-      holders.add("the table, whose expiry has not caught up with the clocks since an outage,");
+      holders.add(
+          "the table, whose expiry has not caught up with the clocks since an outage (see 'rowshard confirm-time'),");
     }
     if (holders.length() == 0) {
       operation.complete(new PurgeResult(List.copyOf(status.getRemovedServersList())));
@@ -599,6 +600,18 @@ public final class AsyncAdmin {
     return operations.superviseStage(
         runReplicaCommand(description, command.setListAcceptedLosses(Empty.getDefaultInstance()))
             .thenApply(AdminResponse::getAcceptedLossesList));
+  }
+
+  /** See {@link Admin#confirmTime} and {@link Admin#confirmTimeAndDiscardStep}. */
+  public CompletableFuture<Void> confirmTime(boolean discardsStep) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getConfirmTimeBuilder().setDiscardStep(discardsStep);
+    CommandAttempts attempts = new CommandAttempts();
+    return runCommand(
+        "confirmTime",
+        operation ->
+            fetchMapVersion(
+                operation, base -> sendCommand(operation, attempts.prepareRequest(request, base))));
   }
 
   public CompletableFuture<ClusterStatus> getClusterStatus() {

@@ -1,0 +1,47 @@
+# Confirming a gap in the cluster time
+
+## Problem
+
+After all nodes have stopped, a long outage and fast clocks look identical. The coordinator guessed, and answered from its guess.
+
+- It closed the gap at twice real time. With fast clocks, cells expired early. With correct clocks, reads, conditions and increments treated expired cells as live for as long as the outage had lasted.
+  Two tests had their outage shortened from eight days to eight minutes because of that.
+- It took the next gap after a rejected step for that step. If the step had been reverted without a coordinator, expiry was [late by the outage](bug-reverted-step-pauses-expiry.md).
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| Who decides | A rate limit, or trusting the clocks | Each gives a wrong answer in one of the two histories. |
+| | An operator, with `confirm-time` | Chosen. A gap of up to 15 minutes still needs none, unless a rejected step is stored. |
+| Requests until then | Keep all ranges closed | Stops ingest after every long outage. |
+| | Hide the disputed cells | An increment would overwrite a counter that may be live. |
+| | Fail only requests that touch such a cell | Chosen. The check for overdue cells already found them. |
+| Idempotency keys | Let them age by the gap | All keys would expire just before workers replay their events. |
+| | A pause for keys only | Chosen. A key's answer is then the same in both histories, so keys are never disputed. |
+| Failing an increment | A refusal, which ends its batch | Each disputed increment costs a round trip, and the puts behind it wait. It remains for clients before 0.3.0 and for puts with a timestamp, which keep no outcome. |
+| | A logged rejection | Chosen. `failingIncrementsDelayNoPut` interleaves 2,000 of each. |
+| The time to confirm | The last vote | Its samples are up to 5 s old. A command just after a correction would confirm the wrong time, and delete the data. |
+| | A vote of samples taken after the command arrived | Chosen. |
+
+Servers learn the new limit only after the pauses have committed. Otherwise the next term could take the limit from a server, and cross the gap without them.
+The command returns once the responsive servers report that limit, so that the operator's next request does not fail.
+
+A restore is refused during a gap too. Its table's expiry resumes at the cluster time, and would stand still for the length of a wrong gap.
+
+## Fewer times
+
+Heartbeats carried seven times. Without the catch-up, the limit of expiry is a measured time itself, so it replaces `measured_millis`, which only cluster version 1 sends.
+During a gap, a server reports no measured time, or a new term would reject the clocks and move timestamps back by the outage.
+Deriving the measured time from the servers' cluster times alone was rejected: a starting server's time can come from a minority of slow clocks, and the correct majority would then look like a step.
+
+The other six each have one reader that no other value can serve: the two bounds for timestamps, the time of a starting server, the limit, the committed expiry time, and the time that a snapshot holds back.
+
+## What remains
+
+- A running cluster cannot distinguish a correction from a wrong step. It keeps the measured time, and reports the step.
+- Clocks under 15 minutes ahead at a restart of all nodes look like a short outage.
+- A pause for a rejected step ends at the confirmation. Cells that were written between a restart and the confirmation can therefore expire late by up to that interval.
+- A purge can still [wait for a deadline](bug-purge-hangs-after-clock-correction.md) that fast clocks have set.
+
+**Tests.** `TimeConfirmationScenarioTest`, `AcceptedClockStepScenarioTest`, and `UpgradeTest` on real processes.
