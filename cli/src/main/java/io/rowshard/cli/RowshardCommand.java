@@ -4,6 +4,7 @@ import static io.rowshard.runtime.NettyRuntime.ABORT_EXIT_STATUS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.cli.admin.UpgradeCommand;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import io.rowshard.benchmark.BenchCommand;
@@ -93,6 +94,7 @@ public final class RowshardCommand {
           ReplicaCommands.AcceptLossCommand.class,
           ReplicaCommands.ListLossesCommand.class,
           ReplicaCommands.FinishRepairCommand.class,
+          UpgradeCommand.class,
           ServerCommand.class,
           CoordinatorCommand.class,
           WaitReadyCommand.class,

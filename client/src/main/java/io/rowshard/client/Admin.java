@@ -231,6 +231,16 @@ public interface Admin {
   /** Returns the active coordinator's view of servers, tables and ranges. */
   ClusterStatus getClusterStatus();
 
+  /** Returns the cluster version, and what prevents {@link #finalizeUpgrade}. */
+  UpgradeStatus getUpgradeStatus();
+
+  /**
+   * Enables the formats and features of the nodes' release, permanently, and returns once every
+   * server uses them. Fails with {@link ErrorCode#INVALID_ARGUMENT}, and changes nothing, while a node runs an older release or a
+   * coordinator is down.
+   */
+  void finalizeUpgrade();
+
   /** Returns the metrics of every reachable server and coordinator. */
   List<NodeMetrics> getNodeMetrics();
 }

@@ -2,6 +2,8 @@ package io.rowshard.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.rowshard.protocol.cluster.UpgradeBlockers;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LossReport;
@@ -213,6 +215,20 @@ final class BlockingAdmin implements Admin {
   @Override
   public ClusterStatus getClusterStatus() {
     return Blocking.await(admin.getClusterStatus());
+  }
+
+  @Override
+  public UpgradeStatus getUpgradeStatus() {
+    ClusterStatus status = getClusterStatus();
+    return new UpgradeStatus(
+        Math.max(status.getClusterVersion(), ClusterVersion.V1.getNumber()),
+        ClusterVersion.LATEST.getNumber(),
+        UpgradeBlockers.listBlockers(status));
+  }
+
+  @Override
+  public void finalizeUpgrade() {
+    Blocking.await(admin.finalizeUpgrade());
   }
 
   @Override

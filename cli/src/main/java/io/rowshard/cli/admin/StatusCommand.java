@@ -61,6 +61,7 @@ public final class StatusCommand implements Callable<Integer> {
         Locale.ROOT,
         """
         cluster       %s: %s
+        version       %d%s
         coordinators  %s (active: %s)
         tables        %,d
         ranges        %,d (%,d unavailable, %,d moving)
@@ -71,6 +72,8 @@ public final class StatusCommand implements Callable<Integer> {
         report.problems().isEmpty()
             ? "healthy"
             : "degraded: " + String.join("; ", report.problems()),
+        report.clusterVersion(),
+        report.upgradeFinalized() ? "" : " (the upgrade is not finalized; see 'rowshard upgrade status')",
         Streams.zip(
                 report.coordinators().stream(),
                 report.coordinatorVersions().stream(),

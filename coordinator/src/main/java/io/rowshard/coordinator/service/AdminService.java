@@ -114,13 +114,10 @@ public final class AdminService {
   public void handleAdmin(AdminRequest request, Responder<AdminResponse> responder) {
     if (request.hasGetStatus()) {
       ClusterStatus.Builder status =
-          ClusterReport.buildStatus(
-                  config, network, metadata, assigner.getMoveCount(), term.listMissingMembers())
-              .toBuilder()
+          buildStatus().toBuilder()
               .addAllExpiredCertificates(
                   CertificateReport.listExpiredCertificates(
                       config, network, metadata, loop.getWallClockMillis()))
-              .setClusterVersion(metadata.getClusterVersion().getNumber())
               .setClocks(expiryTime.getStatus());
       replicas.addToStatus(status);
       respond(responder, AdminResponse.newBuilder().setStatus(status));
@@ -172,6 +169,10 @@ public final class AdminService {
     } catch (RpcException e) {
       committer.failAfterCommit(responder, e);
     }
+  }
+
+  private ClusterStatus buildStatus() {
+    return ClusterReport.buildStatus(config, network, metadata, assigner.getMoveCount(), term);
   }
 
   /** Answers the commands that are complete or have waited long enough. */
@@ -285,7 +286,7 @@ public final class AdminService {
       }
       case SET_GRANT ->
           metadata.applyOnce(id, () -> tables.setGrant(request.getSetGrant(), baseVersion));
-      case FINALIZE_UPGRADE -> ClusterUpgrade.finalizeUpgrade(metadata);
+      case FINALIZE_UPGRADE -> ClusterUpgrade.finalizeUpgrade(metadata, buildStatus());
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());
       default -> throw new RpcException(Code.INVALID_ARGUMENT, "the request has no known command");
     }

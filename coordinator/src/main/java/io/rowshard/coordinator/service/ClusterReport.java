@@ -2,6 +2,7 @@ package io.rowshard.coordinator.service;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.coordinator.metadata.MetadataStore;
 import com.google.common.collect.Comparators;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.health.Liveness;
@@ -58,12 +59,13 @@ public final class ClusterReport {
       ClusterNetwork network,
       Metadata metadata,
       int moveCount,
-      List<Integer> missingMembers) {
+      MetadataStore.Term term) {
     Collection<Server> servers = metadata.getServers();
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
             .setClusterId(metadata.getClusterId())
             .setActiveCoordinatorAddress(config.getAddress().toString())
+            .setClusterVersion(metadata.getClusterVersion().getNumber())
             .setRangeCount(metadata.getRangeCount())
             .setMetadataFull(metadata.getBudget().getPressure() != MetadataPressure.NO_PRESSURE)
             .setUnavailableRangeCount(
@@ -76,7 +78,10 @@ public final class ClusterReport {
                 status
                     .addCoordinatorAddresses(address.toString())
                     .addCoordinatorVersions(network.getReleaseVersion(address)));
-    missingMembers.forEach(
+    for (int index = 0; index < config.coordinators().size(); index++) {
+      status.addCoordinatorMaxClusterVersions(term.getMaxClusterVersion(index));
+    }
+    term.listMissingMembers().forEach(
         index ->
             status.addMissingCoordinatorAddresses(config.coordinators().get(index).toString()));
     servers.forEach(server -> status.addServers(buildServerStatus(network, server)));

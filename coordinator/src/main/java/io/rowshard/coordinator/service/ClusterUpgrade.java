@@ -1,5 +1,9 @@
 package io.rowshard.coordinator.service;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.cluster.UpgradeBlockers;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -14,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * older server's registration succeeds.
  */
 final class ClusterUpgrade {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterUpgrade.class);
+
   private ClusterUpgrade() {}
 
   /** Returns why {@code server} must not register, or null. */
@@ -25,23 +31,17 @@ final class ClusterUpgrade {
             .formatted(metadata.getClusterVersion().getNumber(), supported.getNumber());
   }
 
-  static void finalizeUpgrade(Metadata metadata) throws RpcException {
+  /** {@code status} describes the present state of {@code metadata} and of the coordinators. */
+  static void finalizeUpgrade(Metadata metadata, ClusterStatus status) throws RpcException {
     if (metadata.getClusterVersion() == ClusterVersion.LATEST) {
       return;
     }
-    List<String> olderServers =
-        metadata.getServers().stream()
-            .map(server -> server.info)
-            .filter(info -> info.getState() != ServerInfo.State.DECOMMISSIONED)
-            .filter(info -> !info.getDeclaredLost())
-            .filter(info -> info.getMaxClusterVersion() < ClusterVersion.LATEST.getNumber())
-            .map(ServerInfo::getClientAddress)
-            .toList();
-    if (!olderServers.isEmpty()) {
-      throw new RpcException(
-          Code.INVALID_ARGUMENT, "servers run an older release: " + olderServers);
+    String refusal = UpgradeBlockers.findRefusal(status);
+    if (refusal != null) {
+      throw new RpcException(Code.INVALID_ARGUMENT, refusal);
     }
     metadata.raiseClusterVersion();
     VersionMigrations.applyMigrations(metadata);
+    LOG.info("Finalizing the upgrade at cluster_version={}", ClusterVersion.LATEST.getNumber());
   }
 }

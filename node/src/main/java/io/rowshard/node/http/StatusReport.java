@@ -2,6 +2,7 @@ package io.rowshard.node.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.protocol.ClusterVersion;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record StatusReport(
     String clusterId,
+    int clusterVersion,
+    boolean upgradeFinalized,
     List<String> problems,
     List<String> coordinators,
     List<String> coordinatorVersions,
@@ -104,8 +107,11 @@ public record StatusReport(
             .map(StatusReport::convertServer)
             .sorted(Comparator.comparing(Server::address))
             .toList();
+    ClusterVersion clusterVersion = ClusterVersion.fromNumber(status.getClusterVersion());
     return new StatusReport(
         status.getClusterId(),
+        Math.max(status.getClusterVersion(), clusterVersion.getNumber()),
+        clusterVersion == ClusterVersion.LATEST,
         findProblems(status),
         status.getCoordinatorAddressesList(),
         Lists.transform(status.getCoordinatorVersionsList(), StatusReport::describeVersion),
@@ -234,6 +240,14 @@ public record StatusReport(
     status
         .getMissingCoordinatorAddressesList()
         .forEach(address -> problems.add("coordinator " + address + " down"));
+    for (int index = 0; index < status.getCoordinatorMaxClusterVersionsCount(); index++) {
+      int maxVersion = status.getCoordinatorMaxClusterVersions(index);
+      if (maxVersion > 0 && maxVersion < status.getClusterVersion()) {
+        problems.add(
+            "coordinator %s is refused, because it last ran an older release"
+                .formatted(status.getCoordinatorAddresses(index)));
+      }
+    }
     if (status.getMetadataFull()) {
       problems.add(
           "the servers' or coordinators' memory for ranges is full: raise it, or delete a table or snapshot");

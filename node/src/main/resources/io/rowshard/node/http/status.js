@@ -182,6 +182,7 @@ function renderStatus(status) {
   renderHealth(isHealthy ? "Healthy" : `Degraded: ${status.problems.join("; ")}`, isHealthy, false);
   document.getElementById("cluster").textContent =
     `Cluster ${status.cluster_id} · active coordinator ${status.active_coordinator}` +
+    (status.upgrade_finalized ? "" : " · the upgrade is not finalized") +
     ` · updated ${new Date().toLocaleTimeString()}`;
   renderChildren(document.getElementById("actions"), "p", status.replicas.actions,
     (paragraph, action) => setText(paragraph, action, "bad"));

@@ -41,7 +41,7 @@ public final class TestCluster implements AutoCloseable {
     PROXIED
   }
 
-  private interface IoCall<T> {
+  interface IoCall<T> {
     T call() throws IOException;
   }
 
@@ -394,7 +394,7 @@ public final class TestCluster implements AutoCloseable {
     return target;
   }
 
-  private static <T> T callUnchecked(IoCall<T> call) {
+  static <T> T callUnchecked(IoCall<T> call) {
     try {
       return call.call();
     } catch (IOException e) {

@@ -2,11 +2,16 @@ package io.rowshard.testing.process;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.rowshard.cli.LocalNode;
-import io.rowshard.testing.history.CheckReport.Statistics;
+import com.google.common.base.Throwables;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -17,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "upgrade",
     description =
-        "Upgrades a new local cluster under load, one node at a time. Exits with 1 after a failed request or a wrong answer.")
+        "Upgrades half of a new local cluster under load, kills nodes, rolls back, upgrades all of it and finalizes. Exits with 1 after a failed request or a wrong answer.")
 final class UpgradeCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "OLD", description = "An unpacked release or a checkout.")
   private Path oldInstallation = Path.of("");
@@ -33,78 +38,64 @@ final class UpgradeCommand implements Callable<Integer> {
   @Option(names = "--rate", description = "Requests per second.")
   private int requestsPerSecond = 3_000;
 
+  @Option(names = "--new-client", description = "Runs the load with the client of NEW, not of OLD.")
+  private boolean usesNewClient;
+
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     CheckCommand.checkPositive("--rate", requestsPerSecond);
-    Path oldLauncher = findLauncher(oldInstallation);
-    Path newLauncher = findLauncher(newInstallation);
+    Path oldLauncher = prepareLauncher(oldInstallation);
+    Path newLauncher = prepareLauncher(newInstallation);
+    ClassLoader loader = createLoader(usesNewClient ? newInstallation : oldInstallation);
+    Thread.currentThread().setContextClassLoader(loader);
     return clusterOptions.runScenario(
-            "UPGRADE", directory -> runUpgrade(directory, oldLauncher, newLauncher))
+            "UPGRADE", directory -> runUpgrade(loader, directory, oldLauncher, newLauncher))
         ? 0
         : 1;
   }
 
-  private static Path findLauncher(Path installation) {
+  /** Returns the installation's launcher, whose first run builds a checkout. */
+  private static Path prepareLauncher(Path installation) throws IOException, InterruptedException {
     Path launcher = installation.resolve("bin/rowshard").toAbsolutePath();
     checkArgument(Files.isExecutable(launcher), "%s has no executable bin/rowshard", installation);
+    int exitCode = new ProcessBuilder(launcher.toString(), "--version").inheritIO().start().waitFor();
+    checkArgument(exitCode == 0, "%s --version exited with %s", launcher, exitCode);
     return launcher;
   }
 
-  private Statistics runUpgrade(Path directory, Path oldLauncher, Path newLauncher) {
-    FaultRun.Options options =
-        new FaultRun.Options(
-            clusterOptions.getBasePort(), seed, requestsPerSecond, clusterOptions.getSettings());
-    Map<String, String> environment =
-        Map.of("XDG_CACHE_HOME", directory.resolve("cache").toAbsolutePath().toString());
-    try (TestCluster cluster =
-            TestCluster.start(
-                directory,
-                options.basePort(),
-                FaultRun.SERVER_COUNT,
-                TestCluster.Routing.DIRECT,
-                options.resolveSettings(),
-                created -> {
-                  for (LocalNode node : created.getNodes()) {
-                    node.setLauncher(oldLauncher);
-                    created.setEnvironment(node, environment);
-                  }
-                });
-        FaultRun run = new FaultRun(cluster, options, RecordedLoad.DEFAULT_TIMEOUTS)) {
-      Statistics statistics =
-          run.execute(loaded -> upgradeNodes(loaded, newLauncher), /* isIdle= */ false)
-              .statistics();
-      if (statistics.notAppliedWriteCount() > 0
-          || statistics.unknownWriteCount() > 0
-          || statistics.failedReadCount() > 0) {
-        throw new AssertionError("requests failed during the upgrade: " + statistics);
-      }
-      return statistics;
+  /** Returns a loader that links the classes of this command with the installation's jars. */
+  private static ClassLoader createLoader(Path installation) throws IOException {
+    boolean isCheckout = Files.exists(installation.resolve("pom.xml"));
+    List<URL> urls = new ArrayList<>();
+    urls.add(UpgradeCommand.class.getProtectionDomain().getCodeSource().getLocation());
+    for (Path jar : MoreFiles.listFiles(installation.resolve(isCheckout ? "target/launcher/lib" : "lib"))) {
+      urls.add(jar.toUri().toURL());
     }
+    return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
   }
 
-  private static void upgradeNodes(FaultRun run, Path launcher) {
-    TestCluster cluster = run.getCluster();
-    for (LocalNode coordinator : cluster.getCoordinators()) {
-      coordinator.setLauncher(launcher);
-      cluster.stop(coordinator);
-      cluster.start(coordinator);
-      run.getAdmin().waitUntilReplicated();
-      finishStep(run, coordinator);
+  private Object runUpgrade(ClassLoader loader, Path directory, Path oldLauncher, Path newLauncher) {
+    try {
+      return loader
+          .loadClass(RollingUpgrade.class.getName())
+          .getMethod(
+              "runUpgrade", Path.class, Path.class, Path.class, int.class, long.class, int.class, Map.class)
+          .invoke(
+              null,
+              directory,
+              oldLauncher,
+              newLauncher,
+              clusterOptions.getBasePort(),
+              seed,
+              requestsPerSecond,
+              clusterOptions.getSettings());
+    } catch (InvocationTargetException e) {
+      Throwables.throwIfUnchecked(e.getCause());
+      throw new AssertionError(e.getCause());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot call RollingUpgrade.runUpgrade", e);
     }
-    for (LocalNode server : cluster.getServers()) {
-      server.setLauncher(launcher);
-      Maintenance.restartServer(run, server);
-      finishStep(run, server);
-    }
-  }
-
-  /** Flushes, splits and moves ranges, so that each release opens files that the other wrote. */
-  private static void finishStep(FaultRun run, LocalNode upgradedNode) {
-    run.flushTables();
-    Maintenance.splitAndMove(run, /* roundCount= */ 5);
-    run.waitUntilAvailable();
-    System.out.println("Upgraded " + upgradedNode);
   }
 }

@@ -54,6 +54,8 @@ final class UpgradeTest {
   /** The fixture's metadata records the nodes' addresses. */
   private static final int BASE_PORT = 24_000;
 
+  private static final int FINALIZATION_ROUND = ROUND_COUNT + ROUND_COUNT / 2;
+
   private static final List<String> TABLES =
       List.of(EXPIRED_TABLE, MIXED_TABLE, RECREATED_TABLE, RETAINED_TABLE);
 
@@ -66,7 +68,7 @@ final class UpgradeTest {
   private final List<KeyedWrite> keyedWrites = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(strings = {"07e0e70", "0793b80", "a0193c9c"})
+  @ValueSource(strings = {"07e0e70", "0793b80", "a0193c9c", "1a56ca9f"})
   void opensEveryRowAndIdempotencyKey(String release, @TempDir Path directory) throws Exception {
     unpackFixture(release, directory);
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -86,6 +88,11 @@ final class UpgradeTest {
 
       // Compactions merge the old runs with new ones, and the last round stays in the logs.
       for (int round = ROUND_COUNT; round < 2 * ROUND_COUNT; round++) {
+        assertThat(client.admin().getUpgradeStatus().isFinalized()).isEqualTo(round > FINALIZATION_ROUND);
+        if (round == FINALIZATION_ROUND) {
+          client.admin().finalizeUpgrade();
+          assertContent(client);
+        }
         TABLES.forEach(client.admin()::flushTable);
         List<Mutation> mutations = UpgradeDataset.createMutations(round);
         assertThat(writeAll(client, mutations)).noneMatch(WriteResult::isDuplicate);

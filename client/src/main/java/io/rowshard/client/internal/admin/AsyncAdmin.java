@@ -3,6 +3,7 @@ package io.rowshard.client.internal.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.protocol.cluster.UpgradeBlockers;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
@@ -629,7 +630,20 @@ public final class AsyncAdmin {
   public CompletableFuture<Void> finalizeUpgrade() {
     AdminRequest.Builder request =
         AdminRequest.newBuilder().setFinalizeUpgrade(Empty.getDefaultInstance());
-    return runCommand("finalizeUpgrade", operation -> sendCommand(operation, request));
+    // A node of an older release does not know the command, so it could not name the cause.
+    return runCommand(
+        "finalizeUpgrade",
+        operation ->
+            operation.await(
+                callCoordinator(operation, AdminRequest.newBuilder().setGetStatus(Empty.getDefaultInstance())),
+                response -> {
+                  String refusal = UpgradeBlockers.findRefusal(response.getStatus());
+                  if (refusal == null) {
+                    sendCommand(operation, request);
+                  } else {
+                    operation.fail(ErrorCode.INVALID_ARGUMENT, refusal);
+                  }
+                }));
   }
 
   public CompletableFuture<List<NodeMetrics>> getNodeMetrics() {

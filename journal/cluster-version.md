@@ -1,0 +1,36 @@
+# A committed cluster version for rolling upgrades
+
+## The problem
+
+Every release needed a full stop and had no way back. Equal wire protocols would not have been enough: each writer used its newest format,
+so an old server could not recover an upgraded server's ranges, and a coordinator raised the metadata's format when it became active.
+
+## The design
+
+The cluster record holds a version, like Kafka's `metadata.version`. `Feature` lists what each version adds. Nodes always read the newest
+formats, and write one only when their `FeatureGate` enables it. `upgrade finalize` raises the version together with the one-time migrations.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| How servers learn the version | A heartbeat's response; an entry of the map; a field of `WatchResponse` | The field, and only with a complete map. With the heartbeat, a server could require the `update` grant before its map had the migrated grants. A map entry would be dropped by an old server that serves pages to its peers. |
+| When `finalize` returns | At the commit; when every log enforces it | The latter. It takes a map version as a change of a table does, so `TableChangeEnforcer` already waits, evicts and fences. |
+| How a client announces new outcomes | A bit in each write request; the handshake | The handshake. The request's header has no free bit, and old servers ignore an unknown field of the handshake. |
+| How the leader knows the other coordinators' releases | A call to each at `finalize`; the summary in their election messages | The summary. It belongs to the process that follows now, and the check is one step of the event loop, like a registration. |
+| How an old coordinator is kept out | Metadata format 5 alone; ignoring its election messages; the digest's format | The last two. 0.2.0 checks the metadata's format only when it becomes active, so it would have been a voter that aborts when elected. It checks the digest when it reads its directory, and exits with that cause. |
+
+The first plan exempted every decommissioned server from the check. But one that still runs has an open log, serves the map and can be
+undrained, so it now counts while it is live.
+
+The first attempt relied on the digest alone, which 0.2.0 also checks in a received snapshot. On an empty directory the real binary did refuse the snapshot,
+but it logged nothing, because ZooKeeper reports that at a suppressed level, and it fetched the snapshot again forever. Now the others ignore it and log the cause.
+In the milliseconds between the check and the commit, an old coordinator could still replace a new one and join. It would store correct bytes, and be ignored at the next election.
+
+An old binary with an empty directory waits instead of exiting, because no reply makes 0.2.0 exit.
+
+## Tests
+
+- `rowshard-check upgrade` runs the real 0.2.0, with its client in a separate class loader.
+- The simulator has only one release's classes. `PreviousFormatChecker` therefore decodes what a cluster at version 1 stores, with the limits of 0.2.0.
+  It sees format numbers, file names, metadata keys, protobuf fields and outcome kinds. It cannot see a new meaning in an old format.
