@@ -4,7 +4,6 @@ import static io.rowshard.runtime.NettyRuntime.ABORT_EXIT_STATUS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.rowshard.cli.admin.UpgradeCommand;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import io.rowshard.benchmark.BenchCommand;
@@ -16,6 +15,7 @@ import io.rowshard.cli.admin.ServerStateCommands;
 import io.rowshard.cli.admin.SnapshotCommand;
 import io.rowshard.cli.admin.StatusCommand;
 import io.rowshard.cli.admin.TableCommand;
+import io.rowshard.cli.admin.UpgradeCommand;
 import io.rowshard.cli.certs.CertsCommand;
 import io.rowshard.cli.data.ByteEncoding;
 import io.rowshard.cli.data.ExportCommand;

@@ -236,8 +236,8 @@ public interface Admin {
 
   /**
    * Enables the formats and features of the nodes' release, permanently, and returns once every
-   * server uses them. Fails with {@link ErrorCode#INVALID_ARGUMENT}, and changes nothing, while a node runs an older release or a
-   * coordinator is down.
+   * server uses them. Fails with {@link ErrorCode#INVALID_ARGUMENT}, and changes nothing, while a
+   * node runs an older release or a coordinator is down.
    */
   void finalizeUpgrade();
 

@@ -2,9 +2,9 @@ package io.rowshard.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.rowshard.protocol.cluster.UpgradeBlockers;
-import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.cluster.UpgradeBlockers;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PendingRepairs;

@@ -3,7 +3,6 @@ package io.rowshard.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
@@ -13,6 +12,7 @@ import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.RegisterResponse;
 import io.rowshard.protocol.proto.ServerInfo;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,7 +97,8 @@ final class ClusterUpgradeTest {
     CompletableFuture<AdminResponse> early =
         finalizesFirst ? cluster.call(Methods.ADMIN, FINALIZE) : null;
     cluster.runForSeconds(0.1);
-    CompletableFuture<RegisterResponse> registration = cluster.call(Methods.REGISTER, OLD_REGISTRATION);
+    CompletableFuture<RegisterResponse> registration =
+        cluster.call(Methods.REGISTER, OLD_REGISTRATION);
     cluster.runForSeconds(0.1);
     CompletableFuture<AdminResponse> finalization =
         finalizesFirst ? early : cluster.call(Methods.ADMIN, FINALIZE);

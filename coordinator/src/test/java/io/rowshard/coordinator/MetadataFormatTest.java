@@ -184,6 +184,20 @@ class MetadataFormatTest {
   }
 
   @Test
+  void clusterRecordOfFormat5HasClusterVersion2() throws IOException {
+    Map<String, ByteString> entries = new HashMap<>(readFixture(4));
+    assertThat(new Metadata(entries, new Random(1), 1 << 30).getClusterVersion())
+        .isEqualTo(ClusterVersion.V1);
+
+    // The last value of a repeated field number counts.
+    entries.merge(MetadataKeys.CLUSTER, ByteString.fromHex("0805" + "c03e02"), ByteString::concat);
+
+    assertThat(new Metadata(entries, new Random(1), 1 << 30))
+        .returns(ClusterVersion.V2, Metadata::getClusterVersion)
+        .returns(false, Metadata::hasWrites);
+  }
+
+  @Test
   void firstSnapshotRaisesTheVersion() throws IOException {
     TableRecord.Builder table =
         TableRecord.parseFrom(

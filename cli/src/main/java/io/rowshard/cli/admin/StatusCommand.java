@@ -73,7 +73,9 @@ public final class StatusCommand implements Callable<Integer> {
             ? "healthy"
             : "degraded: " + String.join("; ", report.problems()),
         report.clusterVersion(),
-        report.upgradeFinalized() ? "" : " (the upgrade is not finalized; see 'rowshard upgrade status')",
+        report.upgradeFinalized()
+            ? ""
+            : " (the upgrade is not finalized; see 'rowshard upgrade status')",
         Streams.zip(
                 report.coordinators().stream(),
                 report.coordinatorVersions().stream(),

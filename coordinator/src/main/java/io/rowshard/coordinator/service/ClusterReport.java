@@ -2,11 +2,11 @@ package io.rowshard.coordinator.service;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rowshard.coordinator.metadata.MetadataStore;
 import com.google.common.collect.Comparators;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.health.Liveness;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.metadata.Table;
@@ -81,9 +81,10 @@ public final class ClusterReport {
     for (int index = 0; index < config.coordinators().size(); index++) {
       status.addCoordinatorMaxClusterVersions(term.getMaxClusterVersion(index));
     }
-    term.listMissingMembers().forEach(
-        index ->
-            status.addMissingCoordinatorAddresses(config.coordinators().get(index).toString()));
+    term.listMissingMembers()
+        .forEach(
+            index ->
+                status.addMissingCoordinatorAddresses(config.coordinators().get(index).toString()));
     servers.forEach(server -> status.addServers(buildServerStatus(network, server)));
     for (Table table : metadata.getTables()) {
       status.addTables(table.getInfo());

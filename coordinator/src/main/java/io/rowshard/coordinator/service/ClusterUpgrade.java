@@ -1,16 +1,15 @@
 package io.rowshard.coordinator.service;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.rowshard.protocol.proto.ClusterStatus;
-import io.rowshard.protocol.cluster.UpgradeBlockers;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.cluster.UpgradeBlockers;
+import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Raises the cluster version once every node supports it, and from then on keeps older servers out.

@@ -2,11 +2,11 @@ package io.rowshard.node.http;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rowshard.protocol.ClusterVersion;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.google.common.collect.Lists;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.Topology;

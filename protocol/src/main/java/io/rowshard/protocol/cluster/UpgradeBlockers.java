@@ -1,12 +1,12 @@
 package io.rowshard.protocol.cluster;
 
-import org.jspecify.annotations.Nullable;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerStatus;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the nodes that prevent the finalization of an upgrade. */
 public final class UpgradeBlockers {
@@ -35,7 +35,8 @@ public final class UpgradeBlockers {
       if (info.getLive()) {
         blockers.add("server " + info.getClientAddress() + " runs an older release");
       } else if (info.getState() != ServerInfo.State.DECOMMISSIONED && !info.getDeclaredLost()) {
-        blockers.add("server " + info.getClientAddress() + " is down, and last ran an older release");
+        blockers.add(
+            "server " + info.getClientAddress() + " is down, and last ran an older release");
       }
     }
     return blockers;

@@ -42,7 +42,8 @@ final class UpgradeBlockersTest {
                 coordinator_addresses: ['a', 'b', 'c'] active_coordinator_address: 'b'
                 coordinator_versions: ['0.3.0', '0.2.0', '0.2.0']
                 """))
-        .containsExactly("coordinator b runs an older release", "coordinator c runs an older release");
+        .containsExactly(
+            "coordinator b runs an older release", "coordinator c runs an older release");
   }
 
   private static List<String> listBlockers(String status) throws IOException {

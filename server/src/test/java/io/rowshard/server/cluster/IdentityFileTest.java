@@ -15,6 +15,8 @@ import java.util.HexFormat;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class IdentityFileTest {
   @Property(tries = 200, seed = "1")
@@ -72,17 +74,18 @@ final class IdentityFileTest {
     }
   }
 
-  @Test
-  void opensStoredBlockOfFormatVersion1() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"e46d53e000000001, V1", "0ff07d9f00000002, V2"})
+  void opensStoredBlock(String headerHex, ClusterVersion expectedVersion) throws IOException {
     SimulatedProcess process = new Simulation(1).addMachine("server").startProcess();
     ByteBuffer block = ByteBuffer.allocate(Disk.BLOCK_BYTES);
-    block.put(
-        HexFormat.of().parseHex("e46d53e0" + "00000001" + "000000000000002a" + "0002" + "6964"));
+    block.put(HexFormat.of().parseHex(headerHex + "000000000000002a" + "0002" + "6964"));
     try (Disk.File file = process.getDisk().create("identity", Disk.Mode.BUFFERED)) {
       file.write(0, block.clear());
     }
     IdentityFile identity = new IdentityFile(process, process.getDisk());
     assertThat(identity.getClusterId()).isEqualTo("id");
     assertThat(identity.getMetadataVersion()).isEqualTo(42);
+    assertThat(identity.getClusterVersion()).isEqualTo(expectedVersion);
   }
 }

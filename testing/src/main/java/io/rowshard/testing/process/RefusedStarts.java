@@ -51,10 +51,12 @@ record RefusedStarts(FaultRun run, Map<String, String> environment) {
 
   /** Starts {@code node}, whose refusal must appear in the log of {@code reporter}. */
   Attempt startNode(LocalNode node, LocalNode reporter) {
-    Attempt attempt = new Attempt(node, reporter, callUnchecked(() -> Files.size(reporter.getLogFile())));
+    Attempt attempt =
+        new Attempt(node, reporter, callUnchecked(() -> Files.size(reporter.getLogFile())));
     callUnchecked(() -> node.start(environment, List.of()));
     callUnchecked(node::findProcess)
-        .ifPresent(process -> Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly)));
+        .ifPresent(
+            process -> Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly)));
     return attempt;
   }
 

@@ -2,7 +2,6 @@ package io.rowshard.testing.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.Lists;
 import io.rowshard.cli.LocalNode;
 import io.rowshard.protocol.Release;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The steps of {@link UpgradeCommand}. This class and the load run on the jars of either release,
@@ -84,8 +84,12 @@ public final class RollingUpgrade {
     half.addAll(servers.subList(0, 2));
     restartNodes(half, newLauncher);
     finishStep("Upgraded " + half);
-    expectOutput("server " + cluster.getAddress(servers.get(2)) + " runs an older", "upgrade", "status");
-    expectOutput("coordinator " + cluster.getAddress(coordinators.get(2)) + " runs an older", "upgrade", "status");
+    expectOutput(
+        "server " + cluster.getAddress(servers.get(2)) + " runs an older", "upgrade", "status");
+    expectOutput(
+        "coordinator " + cluster.getAddress(coordinators.get(2)) + " runs an older",
+        "upgrade",
+        "status");
 
     // Each release recovers the other's logs, under an active coordinator of each release.
     for (int index : List.of(2, 0)) {
@@ -160,7 +164,8 @@ public final class RollingUpgrade {
     cluster.stop(server);
     server.setLauncher(oldLauncher);
     CompletableFuture<CommandResult> finalization =
-        CompletableFuture.supplyAsync(() -> runCommand("upgrade", "finalize"), task -> new Thread(task).start());
+        CompletableFuture.supplyAsync(
+            () -> runCommand("upgrade", "finalize"), task -> new Thread(task).start());
     run.holdFault(0, 2_000);
     RefusedStarts.Attempt attempt = refusedStarts.startNode(server, server);
     boolean isFinalized = finalization.join().exitCode() == 0;

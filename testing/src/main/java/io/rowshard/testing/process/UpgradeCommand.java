@@ -60,7 +60,8 @@ final class UpgradeCommand implements Callable<Integer> {
   private static Path prepareLauncher(Path installation) throws IOException, InterruptedException {
     Path launcher = installation.resolve("bin/rowshard").toAbsolutePath();
     checkArgument(Files.isExecutable(launcher), "%s has no executable bin/rowshard", installation);
-    int exitCode = new ProcessBuilder(launcher.toString(), "--version").inheritIO().start().waitFor();
+    int exitCode =
+        new ProcessBuilder(launcher.toString(), "--version").inheritIO().start().waitFor();
     checkArgument(exitCode == 0, "%s --version exited with %s", launcher, exitCode);
     return launcher;
   }
@@ -70,18 +71,27 @@ final class UpgradeCommand implements Callable<Integer> {
     boolean isCheckout = Files.exists(installation.resolve("pom.xml"));
     List<URL> urls = new ArrayList<>();
     urls.add(UpgradeCommand.class.getProtectionDomain().getCodeSource().getLocation());
-    for (Path jar : MoreFiles.listFiles(installation.resolve(isCheckout ? "target/launcher/lib" : "lib"))) {
+    for (Path jar :
+        MoreFiles.listFiles(installation.resolve(isCheckout ? "target/launcher/lib" : "lib"))) {
       urls.add(jar.toUri().toURL());
     }
     return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
   }
 
-  private Object runUpgrade(ClassLoader loader, Path directory, Path oldLauncher, Path newLauncher) {
+  private Object runUpgrade(
+      ClassLoader loader, Path directory, Path oldLauncher, Path newLauncher) {
     try {
       return loader
           .loadClass(RollingUpgrade.class.getName())
           .getMethod(
-              "runUpgrade", Path.class, Path.class, Path.class, int.class, long.class, int.class, Map.class)
+              "runUpgrade",
+              Path.class,
+              Path.class,
+              Path.class,
+              int.class,
+              long.class,
+              int.class,
+              Map.class)
           .invoke(
               null,
               directory,
@@ -92,8 +102,8 @@ final class UpgradeCommand implements Callable<Integer> {
               requestsPerSecond,
               clusterOptions.getSettings());
     } catch (InvocationTargetException e) {
-      Throwables.throwIfUnchecked(e.getCause());
-      throw new AssertionError(e.getCause());
+      Throwables.throwIfUnchecked(e.getTargetException());
+      throw new AssertionError(e.getTargetException());
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot call RollingUpgrade.runUpgrade", e);
     }

@@ -88,7 +88,8 @@ final class UpgradeTest {
 
       // Compactions merge the old runs with new ones, and the last round stays in the logs.
       for (int round = ROUND_COUNT; round < 2 * ROUND_COUNT; round++) {
-        assertThat(client.admin().getUpgradeStatus().isFinalized()).isEqualTo(round > FINALIZATION_ROUND);
+        assertThat(client.admin().getUpgradeStatus().isFinalized())
+            .isEqualTo(round > FINALIZATION_ROUND);
         if (round == FINALIZATION_ROUND) {
           client.admin().finalizeUpgrade();
           assertContent(client);

@@ -3,7 +3,6 @@ package io.rowshard.client.internal.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import io.rowshard.protocol.cluster.UpgradeBlockers;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
@@ -31,6 +30,7 @@ import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.cluster.TableOrigins;
+import io.rowshard.protocol.cluster.UpgradeBlockers;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.ClusterStatus;
@@ -635,7 +635,8 @@ public final class AsyncAdmin {
         "finalizeUpgrade",
         operation ->
             operation.await(
-                callCoordinator(operation, AdminRequest.newBuilder().setGetStatus(Empty.getDefaultInstance())),
+                callCoordinator(
+                    operation, AdminRequest.newBuilder().setGetStatus(Empty.getDefaultInstance())),
                 response -> {
                   String refusal = UpgradeBlockers.findRefusal(response.getStatus());
                   if (refusal == null) {
