@@ -5,6 +5,7 @@ import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.health.FailureDetector;
 import io.rowshard.coordinator.health.HealthMonitor;
 import io.rowshard.coordinator.metadata.GroupCommitter;
+import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.Server;
@@ -20,6 +21,7 @@ import io.rowshard.coordinator.service.CommitService;
 import io.rowshard.coordinator.service.MembershipService;
 import io.rowshard.coordinator.service.PurgeService;
 import io.rowshard.coordinator.service.RegistrationQueue;
+import io.rowshard.coordinator.service.ServerAdmissions;
 import io.rowshard.coordinator.service.SnapshotService;
 import io.rowshard.coordinator.service.TableChangeEnforcer;
 import io.rowshard.coordinator.service.WatchService;
@@ -65,6 +67,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final ReplicaService replicas;
   private final Drainer drainer;
   private final Balancer balancer;
+  private final ServerAdmissions admissions;
   private final MembershipService membership;
   private final RegistrationQueue registrations;
   private final SnapshotService snapshots;
@@ -118,6 +121,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     healthMonitor =
         new HealthMonitor(loop, config, metadata, committer, metrics, assigner, drainer);
     balancer = new Balancer(loop, config, metadata, assigner);
+    admissions = new ServerAdmissions(metadata, committer, term, failureDetector);
     membership =
         new MembershipService(
             metadata,
@@ -126,7 +130,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             failureDetector,
             openFailurePolicy,
             expiryTime,
-            replicas);
+            replicas,
+            admissions);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
     purges = new PurgeService(loop, metadata, committer, channelFactory);
     commits = new CommitService(metadata, committer, assigner, snapshots, replicas, metrics);
@@ -157,6 +162,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   }
 
   void start(MetadataStore.Term term) {
+    admissions.resumeAdmissions();
     failureDetector.monitorSilence();
     runTick();
     loop.observe(term.getEndFuture(), unused -> stepDown.accept("the term has ended"));
@@ -166,6 +172,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     clocks.pollClocks();
     expiryTime.advanceToVote();
     evaluateHealth();
+    admissions.advanceAdmissions();
     assigner.cancelStaleMoves();
     drainer.drainServers();
     if (snapshots.allowsBalancing()) {
@@ -225,6 +232,10 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
 
   void handleWatch(WatchRequest request, Responder<WatchResponse> responder) {
     if (verifyLogId(request.getLogId(), responder)) {
+      Log log = metadata.getOpenLog(request.getLogId());
+      if (log != null) {
+        admissions.recordStoredVersion(log.server, request.getHighestMetadataVersion());
+      }
       watches.handleWatch(request, responder);
     }
   }
@@ -249,6 +260,13 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     admin.handleAdmin(request, responder);
   }
 
+  /** See {@link ServerAdmissions#updateWitnesses}. */
+  List<String> updateWitnesses(List<String> lostServers) {
+    List<String> witnesses = admissions.updateWitnesses(lostServers);
+    finishCall();
+    return witnesses;
+  }
+
   long getCommittedVersion() {
     return committer.getCommittedVersion();
   }
@@ -267,6 +285,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     committer.close();
     commitQueue.close();
     failureDetector.close();
+    admissions.close();
     watches.close();
     admin.close();
     clocks.close();

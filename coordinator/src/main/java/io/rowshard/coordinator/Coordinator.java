@@ -139,8 +139,13 @@ public final class Coordinator {
           if (request.getLostServersCount() > 0) {
             AuditLog.recordCall(Methods.ELECTION, request, responder.getCaller());
           }
+          ActiveTerm current = activeTerm;
           responder.respond(
               store.updateElection(request.getLostServersList()).toBuilder()
+                  .addAllAwaitedWitnesses(
+                      current == null
+                          ? List.of()
+                          : current.coordinator().updateWitnesses(request.getLostServersList()))
                   .setReachability(describeReachability())
                   .build());
         });

@@ -19,6 +19,8 @@ public enum Feature {
   STORED_EVENT_TIMES(ClusterVersion.V2),
   /** Other nodes witness the state with which a server is admitted. */
   ADMISSION_WITNESS(ClusterVersion.V2),
+  /** A data directory names the server to which it belongs. */
+  DIRECTORY_OWNER(ClusterVersion.V2),
   /** The rules that relate a restored table to its origin. */
   RESTORE_ORIGIN_RULES(ClusterVersion.V2),
   /** Settings in the metadata override those of the nodes. */

@@ -18,6 +18,7 @@ import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.server.backup.TransferLimiter;
 import io.rowshard.server.cluster.CoordinatorClient;
+import io.rowshard.server.cluster.DirectoryOwner;
 import io.rowshard.server.cluster.HeartbeatSender;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.cluster.ServerClock;
@@ -123,6 +124,7 @@ public final class StorageServer {
         new Membership(
             context,
             network,
+            new DirectoryOwner(loop, disk, identity),
             handler ->
                 new HeartbeatSender(
                     heartbeatLoop,

@@ -19,7 +19,8 @@ final class AdminOptions {
   /** For commands that wait while ranges open, flush or move. */
   static final Duration LONG_TIMEOUT = Duration.ofMinutes(10);
 
-  private static final Duration ELECTION_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration ELECTION_ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_ELECTION_ATTEMPT_COUNT = 6;
 
   @Mixin Output output = new Output();
   @Mixin private ClientOptions clientOptions = new ClientOptions();
@@ -40,11 +41,21 @@ final class AdminOptions {
     return QuorumReport.fetchReport(clientOptions, List.of()).orElseThrow(() -> failure);
   }
 
-  /** Tells the running election not to wait for {@code servers}, and waits for its winner. */
+  /**
+   * Tells the coordinators not to wait for {@code servers}, until the cluster answers. The winner
+   * of an election may wait for the same servers again, as witnesses.
+   */
   void excludeFromElection(List<String> servers) throws IOException {
-    QuorumReport.fetchReport(clientOptions, servers);
-    try (RowshardClient client = clientOptions.connectWithTimeout(ELECTION_TIMEOUT)) {
-      client.admin().getClusterStatus();
+    for (int attempt = 1; ; attempt++) {
+      QuorumReport.fetchReport(clientOptions, servers);
+      try (RowshardClient client = clientOptions.connectWithTimeout(ELECTION_ATTEMPT_TIMEOUT)) {
+        client.admin().getClusterStatus();
+        return;
+      } catch (RowshardException e) {
+        if (e.getCode() != ErrorCode.TIMEOUT || attempt == MAX_ELECTION_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
     }
   }
 

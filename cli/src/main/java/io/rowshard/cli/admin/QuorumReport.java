@@ -28,8 +28,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The coordinators' own account of why they have no quorum. A server that has not joined accepts no
- * client, so their addresses come from its HTTP port.
+ * The coordinators' own account of why they have no quorum, or admit no server. A server that has
+ * not joined accepts no client, so their addresses come from its HTTP port.
  */
 record QuorumReport(List<Member> members) {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -39,7 +39,8 @@ record QuorumReport(List<Member> members) {
 
   /**
    * Queries the coordinators, after telling their running election not to wait for {@code
-   * lostServers}. Returns nothing if they have a quorum, or if no bootstrap server names them.
+   * lostServers}. Returns nothing if they have a quorum and await no witness, or if no bootstrap
+   * server names them.
    */
   static Optional<QuorumReport> fetchReport(ClientOptions options, List<String> lostServers)
       throws IOException {
@@ -54,9 +55,28 @@ record QuorumReport(List<Member> members) {
     boolean hasQuorum =
         members.stream()
             .anyMatch(member -> member.status != null && member.status.getDelayReason().isEmpty());
-    return members.isEmpty() || hasQuorum
+    QuorumReport report = new QuorumReport(members);
+    return members.isEmpty() || (hasQuorum && !report.awaitsWitness())
         ? Optional.empty()
-        : Optional.of(new QuorumReport(members));
+        : Optional.of(report);
+  }
+
+  boolean awaitsWitness() {
+    return !listWitnesses().isEmpty();
+  }
+
+  private List<String> listWitnesses() {
+    return members.stream()
+        .map(Member::status)
+        .filter(Objects::nonNull)
+        .flatMap(status -> status.getAwaitedWitnessesList().stream())
+        .toList();
+  }
+
+  private String describeProblem() {
+    return awaitsWitness()
+        ? "no live server has witnessed the joining servers"
+        : "the coordinators have no quorum";
   }
 
   private static List<Address> findCoordinators(
@@ -87,14 +107,23 @@ record QuorumReport(List<Member> members) {
             });
     try {
       ElectionStatus status = response.join();
-      return new Member(address, "waiting: " + status.getDelayReason(), status);
+      return new Member(
+          address,
+          status.getDelayReason().isEmpty() ? "in a quorum" : "waiting: " + status.getDelayReason(),
+          status);
     } catch (CompletionException e) {
       return new Member(address, "down: " + Throwables.getRootCause(e).getMessage(), null);
     }
   }
 
-  /** Returns the servers whose answer or loss would let the running coordinators form a quorum. */
+  /**
+   * Returns the servers whose answer or loss would let the running coordinators form a quorum, or
+   * admit servers.
+   */
   List<String> listBlockingServers() {
+    if (awaitsWitness()) {
+      return listWitnesses();
+    }
     List<ElectionStatus> statuses =
         members.stream().map(Member::status).filter(Objects::nonNull).toList();
     return statuses.size() <= members.size() / 2
@@ -120,8 +149,9 @@ record QuorumReport(List<Member> members) {
   void printReport(Output output) {
     String nextStep = describeNextStep();
     output.printResult(
-        "cluster       degraded: the coordinators have no quorum\n\n%s\n\n%s"
+        "cluster       degraded: %s\n\n%s\n\n%s"
             .formatted(
+                describeProblem(),
                 Output.formatTable(
                     List.of("COORDINATOR", "STATE"),
                     members.stream()
@@ -130,7 +160,7 @@ record QuorumReport(List<Member> members) {
                 nextStep),
         Output.createObject(
             "problems",
-            List.of("the coordinators have no quorum"),
+            List.of(describeProblem()),
             "coordinatorStates",
             members.stream()
                 .map(
@@ -154,7 +184,7 @@ record QuorumReport(List<Member> members) {
     String servers = String.join(" ", listBlockingServers());
     return servers.isEmpty()
         ? "Start coordinator %s.".formatted(downCoordinators)
-        : "Start coordinator %s, or the servers %s. If none can return, run 'rowshard declare-lost %s'."
-            .formatted(downCoordinators, servers, servers);
+        : "Start coordinator %s, or %sthe servers %s. If none can return, run 'rowshard declare-lost %s'."
+            .formatted(downCoordinators, awaitsWitness() ? "one of " : "", servers, servers);
   }
 }

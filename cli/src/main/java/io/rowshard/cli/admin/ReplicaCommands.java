@@ -104,13 +104,18 @@ public final class ReplicaCommands {
       lostServers.addAll(quorum.listServersInRacks(racks));
       if (blockingServers.isEmpty() || !lostServers.containsAll(blockingServers)) {
         quorum.printReport(options.output);
-        throw new IOException("the coordinators would still have no quorum without " + lostServers);
+        throw new IOException(
+            "the coordinators would still %s without %s"
+                .formatted(
+                    quorum.awaitsWitness() ? "admit no server" : "have no quorum", lostServers));
       }
       options
           .output
           .getErrorWriter()
           .printf(
-              "the coordinators wait for %s to confirm that their metadata is current%nif the disk of a running coordinator is old, the latest changes of the metadata, and writes that depend on them, may be lost undetected%n",
+              quorum.awaitsWitness()
+                  ? "the joining servers wait for one of %s to witness them%nif the disk of a coordinator is later rolled back while another is down, their writes may be lost undetected%n"
+                  : "the coordinators wait for %s to confirm that their metadata is current%nif the disk of a running coordinator is old, the latest changes of the metadata, and writes that depend on them, may be lost undetected%n",
               String.join(", ", blockingServers));
       checkArgument(
           isConfirmed,

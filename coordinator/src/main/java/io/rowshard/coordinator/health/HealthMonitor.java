@@ -53,8 +53,11 @@ public final class HealthMonitor {
 
   /** Evaluates every server. {@code failedOwners} could not open a range that is now open. */
   public void evaluateServers(Set<Server> failedOwners) {
+    // A server that waits for its admission has not failed, and must not replace its witnesses.
     List<Server> servers =
-        metadata.getServers().stream().filter(server -> server.log != null).toList();
+        metadata.getServers().stream()
+            .filter(server -> server.log != null && !server.registration.getUnwitnessed())
+            .toList();
     HealthPolicy.Decision decision =
         HealthPolicy.evaluateServers(
             config,

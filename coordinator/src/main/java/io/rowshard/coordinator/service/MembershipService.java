@@ -42,6 +42,7 @@ public final class MembershipService {
   private final OpenFailurePolicy openFailurePolicy;
   private final ExpiryTime expiryTime;
   private final ReplicaService replicas;
+  private final ServerAdmissions admissions;
 
   public MembershipService(
       Metadata metadata,
@@ -50,7 +51,8 @@ public final class MembershipService {
       FailureDetector detector,
       OpenFailurePolicy openFailurePolicy,
       ExpiryTime expiryTime,
-      ReplicaService replicas) {
+      ReplicaService replicas,
+      ServerAdmissions admissions) {
     this.metadata = metadata;
     this.committer = committer;
     this.assigner = assigner;
@@ -58,6 +60,7 @@ public final class MembershipService {
     this.openFailurePolicy = openFailurePolicy;
     this.expiryTime = expiryTime;
     this.replicas = replicas;
+    this.admissions = admissions;
   }
 
   /** Returns whether the request is valid, and otherwise fails it. */
@@ -86,6 +89,14 @@ public final class MembershipService {
       return;
     }
     Server server = metadata.getServer(request.getServer().getClientAddress());
+    Server directoryOwner = findOtherOwner(server, request.getDirectoryOwnerIdsList());
+    if (directoryOwner != null) {
+      responder.fail(
+          Code.PERMISSION_DENIED,
+          "the data directory belongs to server %s; mount this server's own directory, or decommission that server first"
+              .formatted(directoryOwner));
+      return;
+    }
     if (server == null || server.registration.getToken() != request.getToken()) {
       if (server != null && detector.isExcluded(server, request.getServer().getIncarnation())) {
         responder.fail(
@@ -101,11 +112,26 @@ public final class MembershipService {
             .setClusterId(metadata.getClusterId())
             .setServerId(server.id)
             .setLogId(server.registration.getLogId());
-    committer.respondAfterCommit(
-        responder, version -> response.setMetadataVersion(version).build());
+    admissions.respondAfterAdmission(
+        server, responder, version -> response.setMetadataVersion(version).build());
+  }
+
+  /** Returns the server whose recoveries would miss the replicas in the directory, if any. */
+  private @Nullable Server findOtherOwner(@Nullable Server server, List<Integer> ownerIds) {
+    if (server != null && ownerIds.contains(server.id)) {
+      return null;
+    }
+    return metadata.getServers().stream()
+        .filter(
+            owner ->
+                ownerIds.contains(owner.id)
+                    && owner.info.getState() != ServerInfo.State.DECOMMISSIONED)
+        .findFirst()
+        .orElse(null);
   }
 
   private Server registerServer(@Nullable Server previous, RegisterRequest request) {
+    boolean wasLive = previous != null && previous.info.getLive();
     if (previous != null) {
       replicas.getStoppedServers().recordContact(previous, request.getServer().getIncarnation());
     }
@@ -117,6 +143,9 @@ public final class MembershipService {
                 .setLive(true));
     detector.recordRegistration(server);
     assigner.replaceLog(server, request.getToken());
+    if (!wasLive) {
+      admissions.startAdmission(server);
+    }
     LOG.info(
         "Server {} registered with server_id={} log_id={} range_count={}",
         server,

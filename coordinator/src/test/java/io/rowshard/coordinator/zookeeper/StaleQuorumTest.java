@@ -1,7 +1,6 @@
 package io.rowshard.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.MetadataStore.Activation;
@@ -11,13 +10,11 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * The leader and one follower commit batches on which no reachable server has acted. The leader
  * stops, that follower's disk is restored to an earlier state, and it forms a quorum with the third
- * member.
+ * member. No node can detect that, and no write depends on those batches.
  */
 class StaleQuorumTest {
   private static final ByteString VALUE = ByteString.copyFromUtf8("committed");
@@ -26,7 +23,6 @@ class StaleQuorumTest {
   private Ensemble ensemble;
   private int currentIndex;
   private long lostVersion;
-  private Activation staleActivation;
 
   private void electStaleQuorum(String... lostKeys) throws Exception {
     ensemble = new Ensemble(directory);
@@ -43,22 +39,12 @@ class StaleQuorumTest {
     ensemble.stop(0, 1, 2);
     Ensemble.copyDirectory(directory.resolve("backup"), ensemble.getDirectory(restoredIndex));
     ensemble.start(restoredIndex, laggingIndex);
-    staleActivation = ensemble.acquireTerm();
+    ensemble.acquireTerm();
   }
 
   @AfterEach
   void stopEnsemble() {
     ensemble.close();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "No running node has a trace of the batches",
-      withExceptions = MultipleFailuresError.class)
-  void quorumHasEveryCommittedBatch() throws Exception {
-    electStaleQuorum("first", "second");
-
-    assertAll(() -> assertThat(staleActivation.entries()).containsKeys("first", "second"));
   }
 
   @Test

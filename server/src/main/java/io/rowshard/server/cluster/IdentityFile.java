@@ -102,6 +102,11 @@ public final class IdentityFile {
     return metadataVersion;
   }
 
+  /** Returns the version that survives a crash. The server has acted on no later one. */
+  public long getDurableVersion() {
+    return durableVersion;
+  }
+
   /**
    * Runs {@code action}, possibly at once, when a version of at least {@code version} is durable.
    */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.HeartbeatResponse;
@@ -15,6 +16,7 @@ import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.Address;
 import io.rowshard.server.ServerConfig;
 import io.rowshard.server.ServerContext;
+import io.rowshard.server.cluster.DirectoryOwner;
 import io.rowshard.server.cluster.HeartbeatSender;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.lifecycle.RangeHost;
@@ -37,6 +39,7 @@ public final class Membership {
 
   private final ServerContext context;
   private final ClusterNetwork network;
+  private final DirectoryOwner directoryOwner;
   private final Function<HeartbeatSender.ResponseHandler, HeartbeatSender> senderFactory;
   private final long incarnation;
   private final Runnable onMapChanged;
@@ -52,12 +55,14 @@ public final class Membership {
   public Membership(
       ServerContext context,
       ClusterNetwork network,
+      DirectoryOwner directoryOwner,
       Function<HeartbeatSender.ResponseHandler, HeartbeatSender> senderFactory,
       long incarnation,
       Runnable onMapChanged,
       Runnable onLogClosed) {
     this.context = context;
     this.network = network;
+    this.directoryOwner = directoryOwner;
     this.senderFactory = senderFactory;
     this.incarnation = incarnation;
     this.onMapChanged = onMapChanged;
@@ -118,6 +123,7 @@ public final class Membership {
                     .setDiskFull(context.segments().getDiskStatus().full())
                     .setMaxClusterVersion(ClusterVersion.LATEST.getNumber())
                     .setIncarnation(incarnation))
+            .addAllDirectoryOwnerIds(directoryOwner.listOwnerIds())
             .setToken(context.loop().getRandom().nextLong());
     context
         .coordinator()
@@ -199,9 +205,7 @@ public final class Membership {
           .callUntilAnswered(
               Methods.WATCH,
               () ->
-                  request
-                      .setHighestMetadataVersion(context.identity().getMetadataVersion())
-                      .build(),
+                  request.setHighestMetadataVersion(context.identity().getDurableVersion()).build(),
               waitNanos,
               this::isCurrent,
               this::storeWatchResponse);
@@ -226,6 +230,9 @@ public final class Membership {
         return;
       }
       if (response.getMap().getComplete()) {
+        if (context.getFeatures().isEnabled(Feature.DIRECTORY_OWNER)) {
+          directoryOwner.markDirectory(serverId);
+        }
         if (host == null) {
           LOG.info("Serving as server {} with log {}", serverId, logId);
           host =

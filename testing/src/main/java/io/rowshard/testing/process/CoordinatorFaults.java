@@ -1,5 +1,7 @@
 package io.rowshard.testing.process;
 
+import static com.google.common.base.Verify.verify;
+
 import io.rowshard.cli.LocalNode;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.nio.file.Path;
@@ -78,6 +80,7 @@ final class CoordinatorFaults {
     // Without a majority of the servers it may not learn the time, and then does not become ready.
     LocalNode newServer = cluster.defineServer();
     cluster.launch(List.of(newServer));
+    admitWithoutWitness(cluster, knownServers, current);
     cluster.waitUntilLogged(newServer, "Serving as server");
 
     cluster.kill(List.of(current, stale.get(1)));
@@ -88,6 +91,20 @@ final class CoordinatorFaults {
 
     cluster.start(current);
     cluster.waitUntilReady(cluster.getNodes());
+  }
+
+  /** Ends the wait of a joining server as an operator would, if its witnesses were destroyed. */
+  private static void admitWithoutWitness(
+      TestCluster cluster, List<LocalNode> witnesses, LocalNode coordinator) {
+    cluster.waitUntilLogged(coordinator, "waits for a witness");
+    List<String> arguments = new ArrayList<>(List.of("declare-lost", "--yes", "--timeout=2s"));
+    witnesses.forEach(witness -> arguments.add(cluster.getAddress(witness)));
+    // Without --machines-are-stopped, the command gives up no replica.
+    CommandResult result = cluster.runCommand(arguments.toArray(String[]::new));
+    verify(
+        result.output().contains("to witness them"),
+        "the command must name the witnesses, but gave %s",
+        result);
   }
 
   /**

@@ -8,13 +8,10 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
 import io.rowshard.cli.LocalNode;
-import io.rowshard.cli.RowshardCommand;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.protocol.proto.LossReport;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -151,9 +148,9 @@ final class ReplicaFaults {
     cluster.start(cluster.getNodes());
 
     verifyRows(2 * ROW_COUNT);
-    CommandResult cell = runCommand("get", TABLE, TEXT_KEY);
-    verify(cell.output.contains("flushed,kept"), "the appended cell is wrong: %s", cell);
-    CommandResult losses = runCommand("list-losses");
+    CommandResult cell = cluster.runCommand("get", TABLE, TEXT_KEY);
+    verify(cell.output().contains("flushed,kept"), "the appended cell is wrong: %s", cell);
+    CommandResult losses = cluster.runCommand("list-losses");
     verifyWindowCovers(losses.skipTo("accepted at"), afterLoss, beforeLoss);
     verifyRepair();
   }
@@ -161,25 +158,25 @@ final class ReplicaFaults {
   /** Follows the manual's steps for a counter. */
   private void verifyRepair() {
     String[] increment = {"increment", TABLE, TEXT_KEY, "count=1", "--idempotency-key=event"};
-    CommandResult refused = runCommand(increment);
+    CommandResult refused = cluster.runCommand(increment);
     verify(
-        refused.exitCode == 1 && refused.output.contains("finish-repair"),
+        refused.exitCode() == 1 && refused.output().contains("finish-repair"),
         "an unknown key without an event time must fail, but gave %s",
         refused);
     CommandResult repair =
-        runCommand(
+        cluster.runCommand(
             "increment",
             TABLE,
             TEXT_KEY,
             "count=1",
             "--idempotency-key=repair",
             "--event-time=" + Instant.now());
-    verify(repair.exitCode == 0, "the increment with an event time failed: %s", repair);
-    CommandResult preview = runCommand("finish-repair", TABLE);
-    verify(preview.exitCode == 2, "finish-repair must ask for --yes, but gave %s", preview);
-    runCommand("finish-repair", "--yes");
-    CommandResult accepted = runCommand(increment);
-    verify(accepted.exitCode == 0, "the increment after finish-repair failed: %s", accepted);
+    verify(repair.exitCode() == 0, "the increment with an event time failed: %s", repair);
+    CommandResult preview = cluster.runCommand("finish-repair", TABLE);
+    verify(preview.exitCode() == 2, "finish-repair must ask for --yes, but gave %s", preview);
+    cluster.runCommand("finish-repair", "--yes");
+    CommandResult accepted = cluster.runCommand(increment);
+    verify(accepted.exitCode() == 0, "the increment after finish-repair failed: %s", accepted);
   }
 
   /** The owner saves rows without a coordinator, and then every replica loses them. */
@@ -201,10 +198,10 @@ final class ReplicaFaults {
     verifyRecoveryWaitsFor(servers.subList(0, 1));
 
     String[] command = {"declare-lost", cluster.getAddress(servers.get(0))};
-    verifyWindowCovers(runCommand(command), firstWrite, lastWrite);
+    verifyWindowCovers(cluster.runCommand(command), firstWrite, lastWrite);
     runConfirmedCommand(command);
     verifyRows(ROW_COUNT);
-    verifyWindowCovers(runCommand("list-losses"), firstWrite, lastWrite);
+    verifyWindowCovers(cluster.runCommand("list-losses"), firstWrite, lastWrite);
   }
 
   /** Each disk is emptied as soon as the status is healthy again. */
@@ -229,7 +226,7 @@ final class ReplicaFaults {
 
   private static void verifyWindowCovers(
       CommandResult report, Instant latestStart, Instant earliestEnd) {
-    Matcher window = WINDOW_PATTERN.matcher(report.output);
+    Matcher window = WINDOW_PATTERN.matcher(report.output());
     verify(
         window.find()
             && Instant.parse(window.group(1)).isBefore(latestStart)
@@ -241,8 +238,8 @@ final class ReplicaFaults {
   }
 
   private void appendText(String suffix) {
-    CommandResult result = runCommand("append", TABLE, TEXT_KEY, "text=" + suffix);
-    verify(result.exitCode == 0, "the append failed: %s", result);
+    CommandResult result = cluster.runCommand("append", TABLE, TEXT_KEY, "text=" + suffix);
+    verify(result.exitCode() == 0, "the append failed: %s", result);
   }
 
   /** Saves small groups, which cause no flush, until the log has left the given segment. */
@@ -311,8 +308,8 @@ final class ReplicaFaults {
 
   /** Verifies that the first {@code expectedCount} rows exist, and that no later one is wrong. */
   private void verifyRows(int expectedCount) {
-    CommandResult result = runCommand("wait-replicated", "--timeout=3min");
-    verify(result.exitCode == 0, "wait-replicated failed: %s", result);
+    CommandResult result = cluster.runCommand("wait-replicated", "--timeout=3min");
+    verify(result.exitCode() == 0, "wait-replicated failed: %s", result);
     try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
       for (int index = 0; index < Math.max(ROW_COUNT, expectedCount); index++) {
         byte[] value =
@@ -331,52 +328,29 @@ final class ReplicaFaults {
     for (LocalNode holder : holders) {
       String command = "rowshard declare-lost " + cluster.getAddress(holder);
       Waits.waitUntil(
-          "the status names " + command, () -> runCommand("status").output.contains(command));
+          "the status names " + command,
+          () -> cluster.runCommand("status").output().contains(command));
     }
     verifyUnavailable();
   }
 
   private void verifyUnavailable() {
-    CommandResult result = runCommand("scan", TABLE, "--timeout=3s");
-    verify(result.exitCode == 1, "a scan must fail, but gave %s", result);
+    CommandResult result = cluster.runCommand("scan", TABLE, "--timeout=3s");
+    verify(result.exitCode() == 1, "a scan must fail, but gave %s", result);
   }
 
   private void waitUntilHealthy() {
-    Waits.waitUntil("the status is healthy", () -> runCommand("status").exitCode == 0);
+    Waits.waitUntil("the status is healthy", () -> cluster.runCommand("status").exitCode() == 0);
   }
 
   /** Verifies that a command first names the table and is refused, and then confirms it. */
   private void runConfirmedCommand(String... arguments) {
-    CommandResult preview = runCommand(arguments);
+    CommandResult preview = cluster.runCommand(arguments);
     verify(
-        preview.exitCode == 2 && preview.listsTable(),
+        preview.exitCode() == 2 && preview.output().contains("\n" + TABLE + " "),
         "the command must list the table and ask for --yes, but gave %s",
         preview);
-    CommandResult result = runCommand(ObjectArrays.concat(arguments, "--yes"));
-    verify(result.exitCode == 0, "the confirmed command failed: %s", result);
-  }
-
-  private record CommandResult(int exitCode, String output) {
-    CommandResult skipTo(String text) {
-      verify(output.contains(text), "the output lacks '%s': %s", text, this);
-      return new CommandResult(exitCode, output.substring(output.indexOf(text)));
-    }
-
-    boolean listsTable() {
-      return output.contains("\n" + TABLE + " ");
-    }
-  }
-
-  private CommandResult runCommand(String... arguments) {
-    StringWriter output = new StringWriter();
-    PrintWriter writer = new PrintWriter(output);
-    int exitCode =
-        RowshardCommand.createCommandLine()
-            .setOut(writer)
-            .setErr(writer)
-            .execute(
-                ObjectArrays.concat(
-                    arguments, "--bootstrap-servers=" + cluster.getBootstrapServers()));
-    return new CommandResult(exitCode, output.toString());
+    CommandResult result = cluster.runCommand(ObjectArrays.concat(arguments, "--yes"));
+    verify(result.exitCode() == 0, "the confirmed command failed: %s", result);
   }
 }

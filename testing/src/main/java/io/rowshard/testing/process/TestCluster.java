@@ -3,12 +3,17 @@ package io.rowshard.testing.process;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.cli.LocalCluster;
 import io.rowshard.cli.LocalNode;
+import io.rowshard.cli.RowshardCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -195,6 +200,20 @@ public final class TestCluster implements AutoCloseable {
             return node.isReady();
           });
     }
+  }
+
+  /** Runs a {@code rowshard} command against this cluster. */
+  @CanIgnoreReturnValue
+  CommandResult runCommand(String... arguments) {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    int exitCode =
+        RowshardCommand.createCommandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute(
+                ObjectArrays.concat(arguments, "--bootstrap-servers=" + getBootstrapServers()));
+    return new CommandResult(exitCode, output.toString());
   }
 
   /** Waits until the log file of {@code node} contains {@code text}. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,15 +139,15 @@ final class SimulatedMetadataStore {
     if (!isRunning(process)) {
       return false;
     }
+    return members.stream().filter(member -> isConnected(process, member)).count()
+        > members.size() / 2;
+  }
+
+  private boolean isConnected(SimulatedProcess process, SimulatedMachine member) {
     SimulatedNetwork network = simulation.getNetwork();
-    SimulatedMachine local = process.getMachine();
-    long voteCount =
-        members.stream()
-            .filter(member -> isRunning(member.findProcess()))
-            .filter(member -> network.isReachable(local, member))
-            .filter(member -> network.isReachable(member, local))
-            .count();
-    return voteCount > members.size() / 2;
+    return isRunning(member.findProcess())
+        && network.isReachable(process.getMachine(), member)
+        && network.isReachable(member, process.getMachine());
   }
 
   private static boolean isRunning(@Nullable SimulatedProcess process) {
@@ -209,6 +210,14 @@ final class SimulatedMetadataStore {
     @Override
     public CompletableFuture<Void> getEndFuture() {
       return end;
+    }
+
+    @Override
+    public List<Integer> listLaggingMembers(long olderVersion) {
+      return IntStream.range(0, members.size())
+          .filter(index -> version <= olderVersion || !isConnected(process, members.get(index)))
+          .boxed()
+          .toList();
     }
 
     @Override

@@ -13,8 +13,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Six servers run on each other's data directories, and then get their own back. */
 @ForEachSeed
@@ -44,9 +42,6 @@ final class ExchangedDirectoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the logs that began during the exchange have their segments in other directories",
-      withExceptions = MultipleFailuresError.class)
   void rangesRecoverAfterTheExchangeIsUndone() {
     runOnExchangedDirectories();
 
@@ -73,6 +68,27 @@ final class ExchangedDirectoryScenarioTest {
     servers.forEach(Node::start);
 
     verifyCounters();
+  }
+
+  @Test
+  void directoryServesAnotherAddressOnlyOnceItsServerIsDecommissioned() {
+    Node former = servers.get(0);
+    steps.stopServers(List.of(former));
+    Node successor = scenario.cluster.addServer("");
+    successor.kill();
+    getDisk(successor).restore(getDisk(former).createSnapshot());
+    successor.start();
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(scenario.cluster.isReady(successor)).isFalse();
+
+    scenario.simulation.await(
+        scenario.getAdmin().decommissionServer(SimulatedCluster.getClientAddress(former)));
+
+    scenario.simulation.runUntil(() -> scenario.cluster.isReady(successor));
+    verifyCounters();
+    assertThat(getDisk(successor).listFiles())
+        .filteredOn(name -> name.startsWith("owner-"))
+        .containsExactly("owner-" + (SERVER_COUNT + 1));
   }
 
   private void verifyCounters() {
