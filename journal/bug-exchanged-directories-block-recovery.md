@@ -1,15 +1,17 @@
-# A server accepts another server's data directory
+# A server accepted another server's data directory
 
 **Found by** a model-run test of the operator's tools, which started six servers on each other's directories.
 
-**Symptom.** Their ranges stayed unavailable, also after each server had its own directory again.
+**Symptom.** Their ranges stayed unavailable, also after each server had its own directory again. An operator's `accept-loss` would then have discarded saved writes.
 
-**Cause.** `identity` names only the cluster, so the servers start. Their new logs write segments to the wrong directories, where recovery does not find them afterwards.
+**Cause.** `identity` names only the cluster, so the servers started. Their new logs wrote segments to the wrong directories, where recovery did not find them afterwards.
 
-**No data is lost without an operator's `accept-loss`.** Garbage is decided by file ID, whoever holds the file. Each shard has its own ID, and a segment's replica is valid on any of its holders.
-A wrong directory thus acts like an empty one, and has the same remedy: copy the missing files from the directory on which the server ran.
+**Options.**
 
-**Open.** A refusal needs the server's address in the directory. The manual lets an operator copy `identity` between servers, and reuse a directory under a new address after `decommission`,
-so a stored address would refuse documented procedures. No fix was attempted.
+- The server's address or ID in `identity`. The manual lets an operator copy that file between servers, which would then be refused.
+- A local comparison of a stored address. It would refuse the documented reuse of a directory under a new address after `decommission`, of which only the coordinator knows.
+- Chosen: an empty file `owner-ID`, whose ID the registration carries. Its creation is atomic, and the coordinator decides before it opens a log.
 
-**Tests.** `ExchangedDirectoryScenarioTest.exchangeLosesNoSavedWrite`. Expected to fail: `rangesRecoverAfterTheExchangeIsUndone`.
+**What remains.** A directory is marked only after finalization, within moments of its first use. Until then a wrong directory acts like an empty one, and has the same remedy: copy the missing files from it.
+
+**Test.** `ExchangedDirectoryScenarioTest`.
