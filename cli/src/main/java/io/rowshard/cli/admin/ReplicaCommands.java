@@ -237,7 +237,10 @@ public final class ReplicaCommands {
     }
 
     private static String describeReport(LossReport report) {
-      String time = report.getTimeMillis() == 0 ? "an unknown time" : LossReports.formatTime(report.getTimeMillis());
+      String time =
+          report.getTimeMillis() == 0
+              ? "an unknown time"
+              : LossReports.formatTime(report.getTimeMillis());
       List<String> lines = new ArrayList<>();
       lines.add(
           report.getDeclaredServersCount() == 0

@@ -11,6 +11,8 @@ import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.Feature;
+import io.rowshard.protocol.cluster.LossBounds;
 import io.rowshard.protocol.cluster.RangeHeap;
 import io.rowshard.protocol.proto.BackupCommand;
 import io.rowshard.protocol.proto.FileInfo;
@@ -120,6 +122,9 @@ final class BackupCommands {
     if (table == null || !snapshot.tables().contains(table)) {
       throw new RpcException(
           Code.INVALID_ARGUMENT, "the restore has no table_id=" + range.getTableId());
+    }
+    if (LossBounds.isUnrepaired(range.getLossBound(), table.getInfo())) {
+      metadata.getClusterVersion().checkEnabled(Feature.REPAIR_PENDING);
     }
     Set<ByteString> startKeys =
         startKeysByTable.computeIfAbsent(
