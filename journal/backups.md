@@ -61,3 +61,5 @@ also ran. A distant bucket needs more transfers, hence the option.
 ## Not measured
 
 A real network, and more than a few gigabytes. The command holds an entry for each part and lists the location twice, and `verify` reads everything on one machine.
+
+A download of several runs can take minutes, in which nothing repairs its finished files. Like a merge, it now checks them at each step, and the job copies them again if one has lost a replica (`RunDownloadTest`).

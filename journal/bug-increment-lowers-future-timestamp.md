@@ -6,7 +6,11 @@
 
 **Cause:** Rowshard guarantees that a write without a timestamp sets the server's time and replaces the cell. HBase never lowers the timestamp in an increment.
 
-**State:** Open; no fix was implemented. Keeping the higher timestamp in the storage engine would break that guarantee for Rowshard's own clients. A fix for the
-adapter alone needs a new kind of increment and append in the protocol and the log.
+**Fix:** Keeping the higher timestamp for all clients would break that guarantee, so the adapter sets a flag of the compound mutation. The server then adds 1 to a
+timestamp that is in the future. HBase always adds 1, which would move a counter with over 1,000 increments a second into the future. The log holds the resulting
+timestamp, so a replay does not depend on the flag. Servers of cluster version 1 ignore it, as 0.2.0 ignores every unknown flag of that byte.
 
-**Test:** `TableCallTest.incrementKeepsAFutureTimestamp`, which is expected to fail.
+**Cost:** Every HBase increment and append is now a compound, so an append without a result logs its whole value, as in HBase. One result can have several timestamps.
+Giving all its cells the highest would have needed no new encoding, but would have moved unrelated columns into the future.
+
+**Tests:** `TableCallTest.incrementKeepsAFutureTimestamp` and `CellTimeTest`.

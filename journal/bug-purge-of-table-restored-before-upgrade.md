@@ -6,9 +6,12 @@
 
 **Cause.** Such a table has no `origin_name`.
 
-**Fix.** Partial. Its expiry pause starts at the time of the restored snapshot, so `LegacyOrigins` takes each table of that snapshot as a possible source.
-Once that snapshot is deleted, nothing stored names the source. Counting every snapshot of the cluster instead would make each purge of the table fail for as long as any other table has snapshots.
+**First fix.** Its expiry pause starts at the time of the restored snapshot, so each table of a snapshot with that time counted as a possible source.
+That failed once the snapshot was deleted, and a migration could not have recovered the name either.
 
-**Cost.** Snapshots of the other tables of that snapshot are named too.
+**Fix.** The guess is deleted. A table of unknown origin is related to every snapshot, and the error names `table alter --origin`, which ends that state.
+The command takes a name and not an ID, so that it also reaches the snapshots of a dropped table. It can be repeated, because a misspelled origin would hide the source again.
 
-**Test.** `LegacyOriginsTest`, of which `relationOutlivesTheRestoredSnapshot` is expected to fail.
+**Limit.** The record of a dropped table is pruned, so its purge names only the snapshots that existed at the drop.
+
+**Test.** `UnknownOriginScenarioTest`.

@@ -14,4 +14,7 @@ New writes get at least that timestamp, as they did in ranges with runs, so that
 While it is behind by more than the retention, a new event with the cluster's time fails with `KEY_EXPIRED`; likewise for the time to live and a put with that timestamp.
 Such an event is indistinguishable from the replay of one whose key the source has deleted, so accepting it would restore the double count.
 
-**Test.** `RestoreBeforeSnapshotTimeScenarioTest`. Its `eventWithTheClusterTimeIsSaved` is expected to fail.
+**Refusal.** Workers ignore `KEY_EXPIRED`, so that cost was a silent loss. A restore now refuses a snapshot that is over 5 s ahead, and a restore of a backup does so before it copies a file.
+A source whose clocks were ahead must not block a recovery, so `--allow-future-snapshot` accepts the cost. The comparison uses the expiry time if that is later than the vote, or a cluster whose clocks went back would refuse its own new snapshots.
+
+**Test.** `RestoreBeforeSnapshotTimeScenarioTest`.

@@ -36,3 +36,22 @@ and a credit, and delayed the range's other writes. It is now an outcome of its 
 That never decreases, so a retry cannot be taken for a saved duplicate. After an unanswered attempt, the client reports `UNKNOWN`.
 
 `KEY_EXPIRED` needs no cutoff in the runs for the same reason: an assignment carries the expiry time, so a new owner's key cutoff is never the lower one.
+
+A restored table gives a put whose timestamp precedes the restore a lower expiry timestamp, but never one below the table's cutoff at the snapshot. Such a put expired late, and is now refused.
+The first version of that rule depended only on the time to live. Its removal, or a failover to 0.2.0, then lowered the minimum again, and the retry of a refused put would have counted as a saved duplicate.
+So `min_timestamp_millis` both enables the rule, from finalization on, and keeps the minimum across changes of the options.
+
+## After a correction of the clocks
+
+One value both ordered a range's writes and was the visible timestamp. After a restart with all clocks 40 days ahead, new cells kept that time, and puts with the correct time had no effect.
+The write time still never decreases. Once it is over 5 s ahead, cells get the cluster time as their own timestamp, which merges and expiry already handled for clients' timestamps.
+
+| Option | Consequence |
+|---|---|
+| Log a timestamp in each cell | Needs no format, but a record can exceed its limit, and a pending record is encoded before its range's write time is known. |
+| Log only the cluster time, and decide at each application | The first application compares with the range's clock and a replay with the stored rows, so they can fall on different sides of the 5 s. |
+| Never raise the timestamp of a pending record | The simplest, but timestamps would decrease at ordinary failovers. |
+| **Log both times** | A record with its range has format 4 only if the decision is already made, so other writes are unchanged. The format, and not the server's version, selects the rule. |
+
+A replay raised pending records to the newest write in the runs, which a compaction can remove between the first application and the replay. Forbidding such compactions would have had to start before the range opens.
+The manifest instead keeps that time in `removed_write_millis`, only while no run has it. Tombstones and idempotency keys keep the write time, which only prolongs them. `CellTimeTest` covers all of this.

@@ -56,6 +56,7 @@ public final class RestoreJob extends TransferJob {
   private final BackupManifest manifest;
   private final String snapshotName;
   private int snapshotId;
+  private boolean allowsFutureSnapshot;
   private boolean hasCreatedTables;
 
   public RestoreJob(ClusterCalls cluster, BackupLocation location, BackupManifest manifest) {
@@ -64,6 +65,12 @@ public final class RestoreJob extends TransferJob {
     // A repeated backup of the same snapshot records other owners, epochs and holders.
     byte[] identity = manifest.toBuilder().clearRanges().build().toByteArray();
     snapshotName = "restore-" + Hashing.farmHashFingerprint64().hashBytes(identity);
+  }
+
+  /** Sets whether the snapshot's time may be ahead of the cluster's. */
+  public RestoreJob setAllowsFutureSnapshot(boolean isAllowed) {
+    allowsFutureSnapshot = isAllowed;
+    return this;
   }
 
   /**
@@ -110,13 +117,19 @@ public final class RestoreJob extends TransferJob {
                     .max()
                     .orElse(0));
     return cluster
-        .sendCommand(BackupCommand.newBuilder().setBeginImport(begin))
+        .sendCommand(
+            BackupCommand.newBuilder()
+                .setBeginImport(begin)
+                .setAllowFutureSnapshot(allowsFutureSnapshot))
         .thenCompose(unused -> cluster.fetchSnapshot(snapshotName))
         .thenCompose(cluster::fetchRanges)
         .thenCompose(this::importMissingRanges)
         .thenCompose(
             unused ->
-                cluster.sendCommand(createCommand().setFinishImport(Empty.getDefaultInstance())))
+                cluster.sendCommand(
+                    createCommand()
+                        .setFinishImport(Empty.getDefaultInstance())
+                        .setAllowFutureSnapshot(allowsFutureSnapshot)))
         .thenRun(() -> hasCreatedTables = true);
   }
 

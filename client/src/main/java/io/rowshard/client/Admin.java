@@ -36,6 +36,13 @@ public interface Admin {
    */
   void alterTable(String table, TableOptions expectedOptions, TableOptions options);
 
+  /**
+   * Names the first table in the chain of restores that led to {@code table}, if the restoring
+   * release did not record it. Until then, purges relate {@code table} to every other table. This
+   * also applies to its copies in snapshots, and may be repeated with another name.
+   */
+  void declareTableOrigin(String table, String origin);
+
   /** Deletes a table and its data. */
   void dropTable(String table);
 
@@ -97,15 +104,20 @@ public interface Admin {
   /**
    * Creates {@code newTable}, without grants, from a snapshot's copy of {@code table}, and returns
    * when every range accepts writes. Cells and idempotency keys have the lifetime that remained at
-   * the snapshot. Fails with {@link ErrorCode#INVALID_ARGUMENT} if that copy has lost runs.
+   * the snapshot. Fails with {@link ErrorCode#INVALID_ARGUMENT} if that copy has lost runs, or if
+   * its time is over 5 s ahead of the cluster's.
    */
-  void restoreSnapshot(String snapshot, String table, String newTable);
+  default void restoreSnapshot(String snapshot, String table, String newTable) {
+    restoreSnapshot(snapshot, table, newTable, Set.of());
+  }
 
-  /**
-   * Like {@link #restoreSnapshot}, but accepts a copy that has lost runs. The new table may then
-   * lack rows, and have overwritten or deleted cells.
-   */
-  void restoreDamagedSnapshot(String snapshot, String table, String newTable);
+  /** Like the other overload, but accepts the snapshots that {@code options} permit. */
+  void restoreSnapshot(String snapshot, String table, String newTable, Set<RestoreOption> options);
+
+  /** Restores with {@link RestoreOption#ALLOW_DAMAGED}. */
+  default void restoreDamagedSnapshot(String snapshot, String table, String newTable) {
+    restoreSnapshot(snapshot, table, newTable, Set.of(RestoreOption.ALLOW_DAMAGED));
+  }
 
   /** Returns all snapshots in name order. */
   List<SnapshotDescription> listSnapshots();

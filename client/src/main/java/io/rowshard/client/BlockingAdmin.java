@@ -65,13 +65,14 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
-  public void restoreSnapshot(String snapshot, String table, String newTable) {
-    Blocking.await(admin.restoreSnapshot(snapshot, table, newTable));
+  public void restoreSnapshot(
+      String snapshot, String table, String newTable, Set<RestoreOption> options) {
+    Blocking.await(admin.restoreSnapshot(snapshot, table, newTable, options));
   }
 
   @Override
-  public void restoreDamagedSnapshot(String snapshot, String table, String newTable) {
-    Blocking.await(admin.restoreDamagedSnapshot(snapshot, table, newTable));
+  public void declareTableOrigin(String table, String origin) {
+    Blocking.await(admin.declareTableOrigin(table, origin));
   }
 
   @Override

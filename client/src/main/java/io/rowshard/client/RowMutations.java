@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 public final class RowMutations extends Mutation {
   private final List<Mutation> mutations = new ArrayList<>();
   private boolean usesDeleteMarkers;
+  private boolean keepsFutureTimestamps;
 
   public RowMutations(String table, byte[] rowKey) {
     super(table, rowKey);
@@ -23,6 +24,7 @@ public final class RowMutations extends Mutation {
   private RowMutations(RowMutations source, UnaryOperator<byte[]> arrayCopier) {
     super(source, arrayCopier);
     usesDeleteMarkers = source.usesDeleteMarkers;
+    keepsFutureTimestamps = source.keepsFutureTimestamps;
     source.mutations.forEach(step -> mutations.add(step.createCopy(arrayCopier)));
   }
 
@@ -72,8 +74,7 @@ public final class RowMutations extends Mutation {
 
   /**
    * For the HBase adapter: among the mutations with this option, a delete of named columns with a
-   * {@link Delete#maxTimestamp} also hides later puts up to that timestamp, for an hour or more,
-   * unless a purge comes first.
+   * {@link Delete#maxTimestamp} also hides later puts up to that timestamp, for an hour or more.
    */
   public RowMutations useDeleteMarkers() {
     usesDeleteMarkers = true;
@@ -83,6 +84,20 @@ public final class RowMutations extends Mutation {
   /** Returns whether {@link #useDeleteMarkers} was called. */
   public boolean usesDeleteMarkers() {
     return usesDeleteMarkers;
+  }
+
+  /**
+   * For the HBase adapter: an increment or append of a cell whose timestamp is in the future adds 1
+   * to that timestamp, instead of setting the server's time.
+   */
+  public RowMutations keepFutureTimestamps() {
+    keepsFutureTimestamps = true;
+    return this;
+  }
+
+  /** Returns whether {@link #keepFutureTimestamps} was called. */
+  public boolean keepsFutureTimestamps() {
+    return keepsFutureTimestamps;
   }
 
   @Override

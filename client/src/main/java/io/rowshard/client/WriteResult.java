@@ -18,7 +18,7 @@ public final class WriteResult {
 
   private final byte[][] columns;
   private final byte[][] values;
-  private final long timestampMillis;
+  private final long[] timestampsMillis;
   private final boolean isApplied;
   private final boolean isDuplicate;
 
@@ -40,16 +40,27 @@ public final class WriteResult {
         isDuplicate);
   }
 
-  /** Creates any result. Takes ownership of the parallel arrays. */
+  /** Creates a result whose cells share a timestamp. Takes ownership of the parallel arrays. */
   public WriteResult(
       byte[][] columns,
       byte[][] values,
       long timestampMillis,
       boolean isApplied,
       boolean isDuplicate) {
+    this(columns, values, new long[columns.length], isApplied, isDuplicate);
+    Arrays.fill(timestampsMillis, timestampMillis);
+  }
+
+  /** Creates any result. Takes ownership of the parallel arrays. */
+  public WriteResult(
+      byte[][] columns,
+      byte[][] values,
+      long[] timestampsMillis,
+      boolean isApplied,
+      boolean isDuplicate) {
     this.columns = columns;
     this.values = values;
-    this.timestampMillis = timestampMillis;
+    this.timestampsMillis = timestampsMillis;
     this.isApplied = isApplied;
     this.isDuplicate = isDuplicate;
     hasAscendingColumns =
@@ -76,7 +87,7 @@ public final class WriteResult {
 
   /** For the client's implementation: returns the result of a write that this one suppressed. */
   public WriteResult toDuplicate() {
-    return new WriteResult(columns, values, timestampMillis, isApplied, /* isDuplicate= */ true);
+    return new WriteResult(columns, values, timestampsMillis, isApplied, /* isDuplicate= */ true);
   }
 
   /** Returns the columns that have a value in this result, in ascending order. */
@@ -116,7 +127,7 @@ public final class WriteResult {
    * @throws IllegalStateException if the mutation was an increment without {@code returnCells}
    */
   public long getTimestamp(byte[] column) {
-    findColumn(column);
+    long timestampMillis = timestampsMillis[findColumn(column)];
     checkState(
         timestampMillis != Mutation.NO_TIMESTAMP,
         "the result has no timestamp; call returnCells on the mutation");

@@ -70,18 +70,18 @@ final class Mutations {
       }
     }
     rejectOverlappingOperands(mutations);
-    boolean returnsCells = needsResult && mutations.stream().anyMatch(Mutations::returnsCells);
-    if (steps.size() > 1) {
-      var combined = new io.rowshard.client.RowMutations(table, steps.get(0).getRowKey());
-      steps.forEach(combined::add);
-      return returnsCells ? combined.returnCells() : combined;
+    boolean readsCells = mutations.stream().anyMatch(Mutations::isReadModifyWrite);
+    if (steps.size() == 1 && !readsCells) {
+      return steps.get(0);
     }
-    if (returnsCells && steps.get(0) instanceof io.rowshard.client.Increment increment) {
-      return increment.returnCells();
+    var combined = new io.rowshard.client.RowMutations(table, rowKey);
+    steps.forEach(combined::add);
+    if (readsCells) {
+      combined.keepFutureTimestamps();
     }
-    return returnsCells && steps.get(0) instanceof io.rowshard.client.Append append
-        ? append.returnCells()
-        : steps.get(0);
+    return needsResult && mutations.stream().anyMatch(Mutations::returnsCells)
+        ? combined.returnCells()
+        : combined;
   }
 
   /** Returns the columns whose new cells a write of {@code mutations} returns, in order. */

@@ -63,7 +63,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Schema changes that fail, are interrupted or run concurrently, and schemas after a restore. */
 final class SchemaChangeTest {
@@ -481,9 +480,6 @@ final class SchemaChangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A schema of format version 2 has no column_prefixes",
-      withExceptions = AssertionError.class)
   void bufferedRowDoesNotReachARestoredVersion2TableWithoutItsFamily() throws IOException {
     TableName name = TableName.valueOf("buffered_version2");
     schemas.createSchemaTable();

@@ -216,9 +216,6 @@ final class TableCallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An increment sets the server's time, also if its cell has a later timestamp",
-      withExceptions = AssertionError.class)
   void incrementKeepsAFutureTimestamp() throws IOException {
     Table table = createTable(family -> family);
     long futureMillis = System.currentTimeMillis() + Duration.ofHours(12).toMillis();
@@ -229,6 +226,31 @@ final class TableCallTest {
     table.put(put);
 
     assertThat(readValue(table)).isEqualTo(6);
+  }
+
+  @Test
+  void appendReturnsTheTimestampOfEachCellAndBufferedOnesKeepItToo() throws IOException {
+    Table table = createTable(family -> family);
+    byte[] otherQualifier = toBytes("other");
+    long futureMillis = System.currentTimeMillis() + Duration.ofHours(12).toMillis();
+    table.put(new Put(KEY).addColumn(FAMILY, QUALIFIER, futureMillis, toBytes("a")));
+    Append append =
+        new Append(KEY)
+            .addColumn(FAMILY, QUALIFIER, toBytes("b"))
+            .addColumn(FAMILY, otherQualifier, toBytes("c"));
+
+    Result result = table.append(append);
+    try (BufferedMutator mutator = connection.getBufferedMutator(table.getName())) {
+      mutator.mutate(append);
+    }
+
+    assertThat(result.getValue(FAMILY, QUALIFIER)).isEqualTo(toBytes("ab"));
+    assertThat(result.getColumnLatestCell(FAMILY, QUALIFIER).getTimestamp())
+        .isEqualTo(futureMillis + 1);
+    assertThat(result.getColumnLatestCell(FAMILY, otherQualifier).getTimestamp())
+        .isLessThan(System.currentTimeMillis() + 5_000);
+    assertThat(table.get(new Get(KEY)).getColumnLatestCell(FAMILY, QUALIFIER).getTimestamp())
+        .isEqualTo(futureMillis + 2);
   }
 
   @Test

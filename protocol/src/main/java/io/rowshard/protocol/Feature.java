@@ -13,15 +13,17 @@ public enum Feature {
   REPAIR_PENDING(ClusterVersion.V2),
   /** A declaration of lost replicas stores its report, and the servers that it takes as stopped. */
   DECLARATION_RECORDS(ClusterVersion.V2),
-  /** The rule by which a cell's timestamp orders its writes. */
+  /** Cell timestamps follow a clock correction, and a compound can keep future ones. */
   CELL_TIMESTAMP_RULE(ClusterVersion.V2),
+  /** A purge keeps recent delete markers, and manifests record that. */
+  RETAINED_DELETE_MARKERS(ClusterVersion.V2),
   /** An idempotency entry stores its event time. */
   STORED_EVENT_TIMES(ClusterVersion.V2),
   /** Other nodes witness the state with which a server is admitted. */
   ADMISSION_WITNESS(ClusterVersion.V2),
   /** A data directory names the server to which it belongs. */
   DIRECTORY_OWNER(ClusterVersion.V2),
-  /** The rules that relate a restored table to its origin. */
+  /** A restored table has a minimum timestamp, and its origin can be declared. */
   RESTORE_ORIGIN_RULES(ClusterVersion.V2),
   /** Settings in the metadata override those of the nodes. */
   CLUSTER_SETTINGS(ClusterVersion.V2);

@@ -94,7 +94,13 @@ public final class StorageServer {
             map,
             Segments.start(
                 config.segment(), loop, network, disk, peerRpc, map, incarnation, registry),
-            StorageEngines.create(config.storage(), loop, clock, network.getAllocator(), registry),
+            StorageEngines.create(
+                config.storage(),
+                loop,
+                clock,
+                feature -> identity.getClusterVersion().isEnabled(feature),
+                network.getAllocator(),
+                registry),
             new CoordinatorClient(loop, network, config.coordinators()),
             identity,
             () -> network.getCertificateExpiryMillis().orElse(Long.MAX_VALUE),

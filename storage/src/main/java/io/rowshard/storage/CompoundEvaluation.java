@@ -4,6 +4,8 @@ import static com.google.common.primitives.Bytes.concat;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.Longs;
+import io.rowshard.protocol.Feature;
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.CompoundMutation.Check;
@@ -26,7 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,13 +51,15 @@ final class CompoundEvaluation {
   private final MutationView mutation;
   private final CompoundMutation compound;
   private final Cutoffs cutoffs;
+  private final long cellMillis;
+  private final boolean keepsFutureTimestamps;
   private final CompoundColumns columns;
 
   // By the index of the column. A changed column that is not live has been deleted.
   private final Cell[] cells;
   private final BitSet liveIndexes = new BitSet();
   private final BitSet changedIndexes = new BitSet();
-  private final byte[][] results;
+  private final Cell[] results;
   private final long[] deleteMarkersMillis;
 
   private boolean isRowDeleted;
@@ -63,13 +67,21 @@ final class CompoundEvaluation {
   /** What the steps have copied and visited, which bounds the time of this task. */
   private long workBytes;
 
-  private CompoundEvaluation(MutationView mutation, Cutoffs cutoffs, CompoundColumns columns) {
+  private CompoundEvaluation(
+      MutationView mutation,
+      Cutoffs cutoffs,
+      long cellMillis,
+      FeatureGate features,
+      CompoundColumns columns) {
     this.mutation = mutation;
     this.cutoffs = cutoffs;
     this.columns = columns;
+    this.cellMillis = cellMillis;
     compound = mutation.getCompound();
+    keepsFutureTimestamps =
+        compound.keepsFutureTimestamps() && features.isEnabled(Feature.CELL_TIMESTAMP_RULE);
     cells = new Cell[columns.getCount()];
-    results = new byte[columns.getCount()][];
+    results = new Cell[columns.getCount()];
     deleteMarkersMillis = new long[columns.getCount()];
     Arrays.fill(deleteMarkersMillis, Version.NO_DELETE_MARKER);
   }
@@ -78,6 +90,8 @@ final class CompoundEvaluation {
   static Result evaluateMutation(
       MutationView mutation,
       Cutoffs cutoffs,
+      long cellMillis,
+      FeatureGate features,
       CellResolver resolver,
       ColumnLookup lookup,
       RedoRecord record,
@@ -93,7 +107,7 @@ final class CompoundEvaluation {
       }
       columns = new CompoundColumns(compound, listedColumns);
     }
-    return new CompoundEvaluation(mutation, cutoffs, columns)
+    return new CompoundEvaluation(mutation, cutoffs, cellMillis, features, columns)
         .applySteps(resolver, lookup, record, maxCopiedBytes);
   }
 
@@ -119,7 +133,7 @@ final class CompoundEvaluation {
         return new Result.Rejected(violation);
       }
     }
-    byte[] result = new CompoundResult(true, cutoffs.nowMillis(), collectResults()).encode();
+    byte[] result = createResult().encode();
     long changedBytes = sumChangedBytes();
     String violation =
         findExcess("the total of the changed cells", changedBytes, Limits.MAX_MUTATION_BYTES);
@@ -185,7 +199,7 @@ final class CompoundEvaluation {
     switch (step.kind()) {
       case PUT -> {
         if (!step.hasTimestamp()) {
-          setCell(index, cutoffs.nowMillis(), step.operand());
+          setCell(index, cellMillis, step.operand());
         } else if (cell == null
             ? deleteMarkersMillis[index] < step.timestampMillis()
             : cell.timestampMillis <= step.timestampMillis()) {
@@ -237,9 +251,8 @@ final class CompoundEvaluation {
       }
       sum += Longs.fromByteArray(cell.value);
     }
-    byte[] value = Longs.toByteArray(sum);
-    setCell(index, cutoffs.nowMillis(), value);
-    results[index] = value;
+    setCell(index, chooseUpdateMillis(cell), Longs.toByteArray(sum));
+    results[index] = cells[index];
     return null;
   }
 
@@ -247,11 +260,18 @@ final class CompoundEvaluation {
     Slice column = columns.getName(index);
     byte[] value = concat(cell == null ? Bytes.EMPTY : cell.value, step.operand());
     workBytes += value.length;
-    setCell(index, cutoffs.nowMillis(), value);
+    setCell(index, chooseUpdateMillis(cell), value);
     if (compound.returnsCells()) {
-      results[index] = value;
+      results[index] = cells[index];
     }
     return CellChecks.findAppendViolation(column, value.length);
+  }
+
+  /** Adding 1 to the present time too would move a busy counter into the future. */
+  private long chooseUpdateMillis(@Nullable Cell cell) {
+    return keepsFutureTimestamps && cell != null && cell.timestampMillis > cellMillis
+        ? cell.timestampMillis + 1
+        : cellMillis;
   }
 
   private void deleteRange(Step step, int startIndex) {
@@ -288,15 +308,19 @@ final class CompoundEvaluation {
     changedIndexes.set(index);
   }
 
-  private SortedMap<byte[], byte[]> collectResults() {
+  private CompoundResult createResult() {
     ImmutableSortedMap.Builder<byte[], byte[]> values =
         ImmutableSortedMap.orderedBy(Arrays::compareUnsigned);
     for (int index = 0; index < results.length; index++) {
       if (results[index] != null) {
-        values.put(columns.getName(index).toByteArray(), results[index]);
+        values.put(columns.getName(index).toByteArray(), results[index].value);
       }
     }
-    return values.buildOrThrow();
+    long[] timestampsMillis =
+        Arrays.stream(results).filter(Objects::nonNull).mapToLong(Cell::timestampMillis).toArray();
+    return Arrays.stream(timestampsMillis).allMatch(millis -> millis == cellMillis)
+        ? new CompoundResult(true, cellMillis, values.buildOrThrow())
+        : CompoundResult.withTimestamps(values.buildOrThrow(), timestampsMillis);
   }
 
   private long sumChangedBytes() {
@@ -324,7 +348,7 @@ final class CompoundEvaluation {
       } else if (cell == null) {
         record.beginCell(Version.CELL_TOMBSTONE, columns.getName(index), 0);
       } else {
-        int cellFlags = cell.timestampMillis == cutoffs.nowMillis() ? 0 : Version.CELL_TIMESTAMP;
+        int cellFlags = cell.timestampMillis == cellMillis ? 0 : Version.CELL_TIMESTAMP;
         record
             .beginCell(cellFlags, cell.timestampMillis, columns.getName(index), cell.valueLength)
             .append(cell.value, 0, cell.valueLength);

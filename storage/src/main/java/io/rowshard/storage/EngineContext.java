@@ -1,6 +1,7 @@
 package io.rowshard.storage;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.storage.memtable.ChunkPool;
@@ -23,6 +24,7 @@ record EngineContext(
     StorageConfig config,
     EventLoop loop,
     StorageClock clock,
+    FeatureGate features,
     ByteBufAllocator allocator,
     StorageMetrics metrics,
     ChunkPool chunks,

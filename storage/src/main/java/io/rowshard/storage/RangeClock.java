@@ -1,5 +1,7 @@
 package io.rowshard.storage;
 
+import io.rowshard.protocol.Feature;
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.storage.entry.Cutoffs;
@@ -7,14 +9,22 @@ import io.rowshard.storage.run.RunSummary;
 import java.util.function.Supplier;
 
 /**
- * Applies the {@link StorageClock} and the table's options to one range. Neither its timestamps nor
- * its row cutoff ever decrease, and runs carry both to the next owner.
+ * Applies the {@link StorageClock} and the table's options to one range. Neither its write time nor
+ * its row cutoff ever decrease, and runs carry both to the next owner. The <em>cell time</em>,
+ * which readers see, is the write time unless wrong clocks have left that far ahead.
  */
 final class RangeClock {
-  private final StorageClock clock;
+  /** The most by which a cell's timestamp is raised to keep it from decreasing. */
+  static final long MAX_RAISE_MILLIS = 5_000;
 
+  private final StorageClock clock;
+  private final FeatureGate features;
   private final Supplier<TableInfo> table;
   private long nowMillis = RunSummary.NO_TIMESTAMP + 1;
+
+  /** The cluster time, without its backward steps of up to {@link #MAX_RAISE_MILLIS}. */
+  private long clusterMillis;
+
   private long rowCutoffMillis;
 
   /** The part of {@link #rowCutoffMillis} that may have been applied to runs. */
@@ -22,9 +32,9 @@ final class RangeClock {
 
   private boolean isRowExpirySuspended;
 
-  RangeClock(StorageClock clock, Supplier<TableInfo> table) {
-
+  RangeClock(StorageClock clock, FeatureGate features, Supplier<TableInfo> table) {
     this.clock = clock;
+    this.features = features;
     this.table = table;
   }
 
@@ -38,12 +48,27 @@ final class RangeClock {
     retentionCutoffMillis = Math.max(retentionCutoffMillis, summary.rowCutoffMillis());
   }
 
-  /** Returns the timestamp for a write, which is never already expired. */
+  /** Returns the write time, which is never already expired. */
   long readMillis() {
-    advanceTo(Math.max(clock.getTimestampMillis(), clock.getExpiryTimeMillis()));
     TableInfo info = table.get();
-    advanceTo(Math.max(info.getExpiredBeforeMillis(), TableExpiry.findSnapshotStartMillis(info)));
+    long minMillis =
+        Math.max(
+            Math.max(clock.getExpiryTimeMillis(), rowCutoffMillis),
+            Math.max(info.getExpiredBeforeMillis(), TableExpiry.findSnapshotStartMillis(info)));
+    long readingMillis = Math.max(clock.getTimestampMillis(), minMillis);
+    if (readingMillis > clusterMillis || clusterMillis - readingMillis > MAX_RAISE_MILLIS) {
+      clusterMillis = readingMillis;
+    }
+    advanceTo(readingMillis);
     return nowMillis;
+  }
+
+  /** Returns the cell time at the last reading of the write time. It is not expired either. */
+  long getCellMillis() {
+    return nowMillis - clusterMillis > MAX_RAISE_MILLIS
+            && features.isEnabled(Feature.CELL_TIMESTAMP_RULE)
+        ? clusterMillis
+        : nowMillis;
   }
 
   TableInfo getTable() {

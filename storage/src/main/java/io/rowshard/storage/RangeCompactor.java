@@ -183,6 +183,7 @@ final class RangeCompactor implements CompactionJobSource {
   private void setUnpurgedRuns(List<Run> runs) {
     lastUnpurgedRun = Iterables.getLast(runs, null);
     if (runs.isEmpty()) {
+      state.retainedMarkerMillis = 0;
       onPurged.run();
     }
   }
@@ -620,6 +621,9 @@ final class RangeCompactor implements CompactionJobSource {
 
     private void installOutputs(List<Run> outputs) {
       replaceRuns(inputs, outputs, isPurge());
+      if (isPurge()) {
+        state.retainedMarkerMillis = job.getNewestMarkerMillis();
+      }
       outputs.forEach(estimator::loadEstimate);
       onRunsChanged.run();
       finishJob();

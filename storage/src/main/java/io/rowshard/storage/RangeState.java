@@ -61,6 +61,11 @@ final class RangeState {
   /** For runs inherited in a split: their bytes within the bounds, once measured. Not iterated. */
   private final Map<Run, Long> inheritedBytes = new HashMap<>();
 
+  /** The timestamp of the newest delete marker that the last purge kept, or 0. */
+  long retainedMarkerMillis;
+
+  private long newestFlushedMillis;
+
   RangeState(
       EngineContext engine,
       RunContext runContext,
@@ -77,8 +82,12 @@ final class RangeState {
     endKey = ByteStrings.getSharedArray(range.getEndKey());
     tasks = new TaskScope(rangeId, () -> getMemtables().forEach(Memtable::release));
     active = new Memtable(engine.chunks());
-    clock = new RangeClock(engine.clock(), table);
+    clock = new RangeClock(engine.clock(), engine.features(), table);
     runs.forEach(run -> clock.advanceTo(run.getSummary()));
+    newestFlushedMillis =
+        Math.max(range.getManifest().getRemovedWriteMillis(), findNewestRunMillis());
+    clock.advanceTo(newestFlushedMillis);
+    retainedMarkerMillis = range.getManifest().getRetainedMarkerMillis();
   }
 
   /** Returns whether {@code rowKey} is within the range's bounds. Thread-safe. */
@@ -119,9 +128,28 @@ final class RangeState {
         .toList();
   }
 
-  /** Returns the newest write time of a row in the runs, or 0 if they have none. */
-  long findNewestRunMillis() {
-    return runs.stream().mapToLong(run -> run.getSummary().newestRowMillis()).max().orElse(0);
+  /**
+   * Returns the newest write time that a run has or had. A replay raises records to it, so no
+   * compaction may change it.
+   */
+  long getNewestFlushedMillis() {
+    return newestFlushedMillis;
+  }
+
+  /** Returns {@link #getNewestFlushedMillis} if no run has that write any more, and otherwise 0. */
+  long findRemovedWriteMillis() {
+    return newestFlushedMillis > findNewestRunMillis() ? newestFlushedMillis : 0;
+  }
+
+  /** Returns the newest write time, flushed or not. */
+  long findNewestWriteMillis() {
+    return getMemtables().stream()
+        .mapToLong(Memtable::getNewestTimestampMillis)
+        .reduce(newestFlushedMillis, Math::max);
+  }
+
+  private long findNewestRunMillis() {
+    return runs.stream().mapToLong(run -> run.getSummary().getNewestMillis()).max().orElse(0);
   }
 
   /** Returns those of {@code runs} that a read of {@code namespace} needs, newest first. */
@@ -165,6 +193,7 @@ final class RangeState {
   void addRun(Run run) {
     runs = ImmutableList.<Run>builder().addAll(runs).add(run).build();
     addedRuns.add(run);
+    newestFlushedMillis = Math.max(newestFlushedMillis, run.getSummary().getNewestMillis());
   }
 
   /** Replaces consecutive runs. */

@@ -60,7 +60,7 @@ final class RedoReplay {
 
   private final Set<EntryKey> keysWithMissingBases = new LinkedHashSet<>();
   private final TableInfo table;
-  private final long newestRunMillis;
+  private final long minWriteMillis;
   private int nextIndex;
 
   RedoReplay(
@@ -75,7 +75,7 @@ final class RedoReplay {
     this.redoRecords = redoRecords;
     flushedBases = hasEarlierParts ? new FlushedBases(state, lookupContext) : null;
     table = state.clock.getTable();
-    newestRunMillis = state.findNewestRunMillis();
+    minWriteMillis = state.getNewestFlushedMillis();
   }
 
   /** Completes with the number of records, once every suffix in the memtable has its base there. */
@@ -113,7 +113,7 @@ final class RedoReplay {
         return false;
       }
       record.visitSuffixes(this::addUnguardedBases);
-      record.replayInto(memtable, workspace, table, newestRunMillis);
+      record.replayInto(memtable, workspace, table, minWriteMillis);
     }
     keysWithMissingBases.forEach(this::findOrphans);
     return true;

@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.EventLoop;
@@ -17,6 +18,7 @@ import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.MergingCursor;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionCursor;
 import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.run.Futures;
 import io.rowshard.storage.run.ReadQueue;
@@ -111,6 +113,7 @@ final class RunWriteJob {
   private Consumer<RunFiles.Writer> writerReleaser = RunFiles.Writer::close;
 
   private boolean hasFailed;
+  private long newestMarkerMillis;
 
   private byte[] checkpoint = {};
   private boolean isCancelled;
@@ -162,9 +165,9 @@ final class RunWriteJob {
     rangeCutoffs = state.clock.readRetentionCutoffs();
     // A put that a delete marker must hide may still be in delivery.
     markerCutoffMillis =
-        plan.isPurge()
+        plan.isPurge() && !state.engine.features().isEnabled(Feature.RETAINED_DELETE_MARKERS)
             ? Long.MAX_VALUE
-            : rangeCutoffs.nowMillis() - Limits.MAX_DELIVERY_TIMEOUT_MILLIS;
+            : state.clock.getCellMillis() - Limits.MAX_DELIVERY_TIMEOUT_MILLIS;
     merger = new VersionMerger(markerCutoffMillis);
     cutoffs =
         RangeState.countExpiredRuns(olderRuns, rangeCutoffs) == olderRuns.size()
@@ -413,11 +416,11 @@ final class RunWriteJob {
     if (status == Status.READY && needsHashing(key)) {
       addEntry(key, List.of(row.takeFragment()));
     } else if (status == Status.READY) {
-      builder.addFragment(key, row.takeFragment());
+      addFragment(key, row.takeFragment());
     } else if (status == Status.EXHAUSTED) {
       largeRow = null;
       if (builder.hasOpenLargeEntry()) {
-        builder.addFragment(key, row.takeFragment());
+        addFragment(key, row.takeFragment());
         builder.endLargeEntry(key);
       } else {
         addEntry(key, List.of(row.takeFragment())); // The row may now be small, or empty.
@@ -429,6 +432,26 @@ final class RunWriteJob {
     return status;
   }
 
+  private void addFragment(Slice key, Slice fragment) throws IOException {
+    recordDeleteMarkers(fragment);
+    builder.addFragment(key, fragment);
+  }
+
+  private void recordDeleteMarkers(Slice version) {
+    if (plan.isPurge() && Version.hasFlag(version, Version.HAS_CELL_FLAGS)) {
+      for (VersionCursor cell = new VersionCursor().wrap(version); cell.next(); ) {
+        if (cell.isDeleteMarker()) {
+          newestMarkerMillis = Math.max(newestMarkerMillis, cell.getTimestampMillis());
+        }
+      }
+    }
+  }
+
+  /** After a purge's success, returns the timestamp of the newest delete marker it kept, or 0. */
+  long getNewestMarkerMillis() {
+    return newestMarkerMillis;
+  }
+
   private void addEntry(Slice key, List<Slice> versions) throws IOException {
     Slice version = merger.merge(versions, mode, cutoffs.getCutoffMillis(namespace));
     if (version == null) {
@@ -438,6 +461,7 @@ final class RunWriteJob {
       hashedKeys.addKey(key, version);
       return;
     }
+    recordDeleteMarkers(version);
     builder.add(key, version);
     if (Version.hasFlag(version, Version.EVALUATED)) {
       EntryKey entryKey = EntryKey.copyOf(key);

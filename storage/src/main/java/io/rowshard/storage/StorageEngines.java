@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.run.Codec;
 import java.io.File;
@@ -21,8 +22,9 @@ public final class StorageEngines {
       StorageConfig config,
       EventLoop loop,
       StorageClock clock,
+      FeatureGate features,
       ByteBufAllocator allocator,
       MeterRegistry registry) {
-    return new LsmStorageEngine(config, loop, clock, allocator, registry);
+    return new LsmStorageEngine(config, loop, clock, features, allocator, registry);
   }
 }

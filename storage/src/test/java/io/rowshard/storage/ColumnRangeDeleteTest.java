@@ -135,7 +135,8 @@ class ColumnRangeDeleteTest {
   }
 
   private void applyWithMarkers(Step step) {
-    fixture.apply(TestMutation.of(ROW, new CompoundMutation(null, List.of(step), false, true)));
+    fixture.apply(
+        TestMutation.of(ROW, new CompoundMutation(null, List.of(step), false, true, false)));
   }
 
   private Result deleteColumnsBelow(int endIndex) {

@@ -8,6 +8,7 @@ import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunInfo;
@@ -25,6 +26,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Merges, expiry, repair and backpressure in a store. */
@@ -353,8 +355,11 @@ class CompactionTest {
     assertThat(fixture.scanAll()).isEmpty();
   }
 
-  @Test
-  void doesNotReviveOverwrittenCellWhenClockGoesBack() {
+  /** From cluster version 2 on, the new cell has the corrected time, and expires before the old. */
+  @ParameterizedTest
+  @CsvSource({"V1, 15", "V2, 10"})
+  void doesNotReviveOverwrittenCellWhenClockGoesBack(ClusterVersion version, int expiryMinutes) {
+    fixture.clusterVersion = version;
     fixture.setExpiry(Duration.ofMinutes(10), ONE_DAY);
     fixture.apply(put("row", "c", "old"));
     fixture.flush();
@@ -362,10 +367,13 @@ class CompactionTest {
     fixture.reopen(1, "", "");
     fixture.apply(put("row", "c", "new"));
     fixture.flush();
-    fixture.simulation.runFor(Duration.ofMinutes(14));
+    fixture.simulation.runFor(Duration.ofMinutes(expiryMinutes - 1));
     assertThat(fixture.get("row")).isEqualTo(Map.of("c", "new"));
-    fixture.simulation.runFor(Duration.ofMinutes(2));
-    assertThat(fixture.get("row")).isEmpty();
+    for (int step = 0; step < 4; step++) {
+      fixture.simulation.runFor(Duration.ofMinutes(2));
+      assertThat(fixture.get("row")).isEmpty();
+      fixture.compact();
+    }
   }
 
   @Test

@@ -3,15 +3,19 @@ package io.rowshard.storage;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.CompoundMutation.Kind;
 import io.rowshard.protocol.client.CompoundMutation.Step;
+import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.storage.RangeStore.PurgeState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeleteMarkerTest {
@@ -64,6 +68,42 @@ class DeleteMarkerTest {
     assertThat(fixture.scanAll().containsKey("row")).isEqualTo(ageMinutes > 60);
   }
 
+  @ParameterizedTest
+  @CsvSource({"V1, 0, false", "V2, 0, true", "V2, 59, true", "V2, 61, false"})
+  void purgeKeepsAndReportsMarkersForAnHour(
+      ClusterVersion version, int ageMinutes, boolean keepsMarker) {
+    fixture.clusterVersion = version;
+    long deleteMillis = fixture.process.getWallClockMillis();
+    applyStep(Kind.DELETE, 10, true);
+    fixture.simulation.runFor(Duration.ofMinutes(ageMinutes));
+
+    assertThat(purgeAndGetMarkerMillis()).isEqualTo(keepsMarker ? deleteMillis : 0);
+    applyStep(Kind.PUT, 9, true);
+    assertThat(fixture.scanAll().isEmpty()).isEqualTo(keepsMarker);
+  }
+
+  @Test
+  void markerAgesFromTheCorrectedTime() {
+    fixture.process.getMachine().jumpWallClock(Duration.ofDays(40));
+    fixture.apply(TestMutation.put("other", "c", "value"));
+    fixture.process.getMachine().jumpWallClock(Duration.ofDays(-40));
+    long deleteMillis = fixture.process.getWallClockMillis();
+    applyStep(Kind.DELETE, 10, true);
+
+    assertThat(purgeAndGetMarkerMillis()).isEqualTo(deleteMillis);
+    fixture.simulation.runFor(Duration.ofMinutes(61));
+    assertThat(purgeAndGetMarkerMillis()).isZero();
+  }
+
+  private long purgeAndGetMarkerMillis() {
+    fixture.flush();
+    fixture.store.startPurge();
+    fixture.simulation.runUntil(() -> fixture.store.getPurgeState() == PurgeState.COMPLETE);
+    RangeManifest.Builder manifest = RangeManifest.newBuilder();
+    fixture.store.addManifestTimes(manifest);
+    return manifest.getRetainedMarkerMillis();
+  }
+
   @Test
   void otherMutationsIgnoreMarkers() {
     applyStep(Kind.DELETE, 10, true);
@@ -83,6 +123,6 @@ class DeleteMarkerTest {
     byte[] operand = toBytes(kind == Kind.PUT ? String.valueOf(timestampMillis) : "");
     List<Step> steps = List.of(new Step(kind, timestampMillis, toBytes("c"), operand));
     fixture.apply(
-        TestMutation.of("row", new CompoundMutation(null, steps, false, usesDeleteMarkers)));
+        TestMutation.of("row", new CompoundMutation(null, steps, false, usesDeleteMarkers, false)));
   }
 }

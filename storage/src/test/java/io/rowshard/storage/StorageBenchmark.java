@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.ScanPage;
@@ -44,6 +45,7 @@ final class StorageBenchmark {
           StorageConfig.forMemory(150 << 20),
           runtime.getEventLoop(),
           new WallStorageClock(runtime.getEventLoop()),
+          ClusterVersion.LATEST,
           allocator,
           new SimpleMeterRegistry());
   private final Random random = new Random(1);

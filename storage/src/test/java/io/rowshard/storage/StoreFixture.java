@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.ResponseCells;
@@ -62,6 +63,7 @@ final class StoreFixture {
   final List<ByteBuf> redoRecords = new ArrayList<>();
 
   TableInfo table = TableInfo.getDefaultInstance();
+  ClusterVersion clusterVersion = ClusterVersion.LATEST;
   RangeStore store;
 
   /** Whether reads return each value with its timestamp, as {@link #formatCell} does. */
@@ -78,6 +80,7 @@ final class StoreFixture {
             config,
             process,
             new WallStorageClock(process),
+            feature -> clusterVersion.isEnabled(feature),
             process.getNetwork().getAllocator(),
             registry);
     store = simulation.await(open(1, "", "", List.of()));

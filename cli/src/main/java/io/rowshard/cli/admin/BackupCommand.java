@@ -96,6 +96,10 @@ public final class BackupCommand {
               description = "Appends this to each table's name.")
           String suffix,
       @Option(
+              names = "--allow-future-snapshot",
+              description = "Restores a snapshot whose time is ahead of the cluster's.")
+          boolean allowsFutureSnapshot,
+      @Option(
               names = "--transfers-per-server",
               paramLabel = "N",
               defaultValue = "1",
@@ -117,7 +121,9 @@ public final class BackupCommand {
             transferCount,
             options,
             output,
-            cluster -> new RestoreJob(cluster, location, manifest)));
+            cluster ->
+                new RestoreJob(cluster, location, manifest)
+                    .setAllowsFutureSnapshot(allowsFutureSnapshot)));
   }
 
   @Command(

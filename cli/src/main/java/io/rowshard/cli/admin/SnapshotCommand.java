@@ -2,10 +2,13 @@ package io.rowshard.cli.admin;
 
 import io.rowshard.cli.data.Output;
 import io.rowshard.client.Admin;
+import io.rowshard.client.RestoreOption;
 import io.rowshard.client.SnapshotDescription;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,11 +39,20 @@ public final class SnapshotCommand {
               names = "--allow-damaged",
               description = "Restores the rest of a table that has lost runs.")
           boolean allowsDamage,
+      @Option(
+              names = "--allow-future-snapshot",
+              description = "Restores a snapshot whose time is ahead of the cluster's.")
+          boolean allowsFutureSnapshot,
       @Mixin AdminOptions options) {
+    Set<RestoreOption> restoreOptions = EnumSet.noneOf(RestoreOption.class);
+    if (allowsDamage) {
+      restoreOptions.add(RestoreOption.ALLOW_DAMAGED);
+    }
+    if (allowsFutureSnapshot) {
+      restoreOptions.add(RestoreOption.ALLOW_FUTURE_SNAPSHOT);
+    }
     options.apply(
-        allowsDamage
-            ? admin -> admin.restoreDamagedSnapshot(name, table, newTable)
-            : admin -> admin.restoreSnapshot(name, table, newTable),
+        admin -> admin.restoreSnapshot(name, table, newTable, restoreOptions),
         "restored table " + table + " of snapshot " + name + " as " + newTable);
   }
 

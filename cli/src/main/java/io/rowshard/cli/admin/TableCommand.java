@@ -33,6 +33,14 @@ import picocli.CommandLine.Parameters;
 public final class TableCommand {
   private static final int MAX_UNIFORM_RANGES = 1_000_000;
 
+  private static final String PURGE_REMAINDER =
+      """
+      note: a purge does not remove
+        - earlier results in the idempotency keys of existing rows; purge again after their retention
+        - the hashed idempotency keys of absent rows; purge again after their retention
+        - row keys that were range bounds, or that appear in text logs
+        - backups, exports, restored tables and their source tables""";
+
   /** The flags for a table's options. */
   static final class OptionFlags {
     @Option(
@@ -125,13 +133,24 @@ public final class TableCommand {
       @Parameters(paramLabel = "TABLE") String table,
       @Mixin OptionFlags flags,
       @Option(
+              names = "--origin",
+              paramLabel = "NAME",
+              description =
+                  "The table that this one was restored from, if a purge reports that as unknown.")
+          @Nullable String origin,
+      @Option(
               names = "--yes",
               description = "Confirms a shorter time to live or retention, which deletes data.")
           boolean isConfirmed,
       @Mixin AdminOptions options) {
-    checkArgument(
-        flags.timeToLive != null || flags.retention != null,
-        "pass --time-to-live or --idempotency-key-retention");
+    boolean changesOptions = flags.timeToLive != null || flags.retention != null;
+    if (origin != null) {
+      checkArgument(
+          !changesOptions, "--origin excludes --time-to-live and --idempotency-key-retention");
+      options.apply(admin -> admin.declareTableOrigin(table, origin), "altered table " + table);
+      return;
+    }
+    checkArgument(changesOptions, "pass --time-to-live, --idempotency-key-retention or --origin");
     options.apply(
         admin -> {
           TableOptions current =
@@ -223,6 +242,7 @@ public final class TableCommand {
   private static void finishPurge(Admin admin, String table, PrintWriter errorWriter) {
     try {
       List<String> removedServers = admin.finishPurge(table, errorWriter::println).removedServers();
+      errorWriter.println(PURGE_REMAINDER);
       if (!removedServers.isEmpty()) {
         errorWriter.println("warning: erase the disks of the removed servers " + removedServers);
       }

@@ -287,6 +287,7 @@ public final class AdminService {
       case SET_GRANT ->
           metadata.applyOnce(id, () -> tables.setGrant(request.getSetGrant(), baseVersion));
       case FINALIZE_UPGRADE -> ClusterUpgrade.finalizeUpgrade(metadata, buildStatus());
+      case DECLARE_ORIGIN -> tables.declareOrigin(request.getDeclareOrigin(), baseVersion);
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());
       default -> throw new RpcException(Code.INVALID_ARGUMENT, "the request has no known command");
     }
@@ -363,11 +364,15 @@ public final class AdminService {
       case LIST_RANGES ->
           response.setSnapshotPage(
               backups.listRanges(snapshotId, command.getListRanges().getAfterRangeId()));
-      case BEGIN_IMPORT -> backups.beginImport(command.getBeginImport());
+      case BEGIN_IMPORT ->
+          backups.beginImport(
+              command.getBeginImport(),
+              command.getAllowFutureSnapshot(),
+              clocks.findPreciseLatestMillis());
       case IMPORT_RANGE -> backups.importRange(snapshotId, command.getImportRange());
       case FINISH_IMPORT ->
           backups
-              .finishImport(snapshotId, findRestoreTimeMillis())
+              .finishImport(snapshotId, command.getAllowFutureSnapshot(), findRestoreTimeMillis())
               .forEach(table -> waits.add(awaitOpenRanges(table)));
       case STEP_NOT_SET ->
           throw new RpcException(Code.INVALID_ARGUMENT, "the backup command has no known step");

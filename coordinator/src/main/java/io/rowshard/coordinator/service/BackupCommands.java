@@ -85,7 +85,8 @@ final class BackupCommands {
     return page.build();
   }
 
-  void beginImport(BackupCommand.BeginImport command) throws RpcException {
+  void beginImport(BackupCommand.BeginImport command, boolean allowsFutureSnapshot, long timeMillis)
+      throws RpcException {
     Snapshot existing = metadata.getSnapshot(command.getSnapshotName());
     if (existing != null) {
       requireImported(existing);
@@ -99,6 +100,9 @@ final class BackupCommands {
       requireValid(
           names.add(table.getName()) && table.getExpiryPausesCount() > 0 && !table.getDropped(),
           "table '" + table.getName() + "' is a duplicate or is not from a snapshot");
+      if (!allowsFutureSnapshot) {
+        snapshots.checkSnapshotTime(table, timeMillis); // Before any file is copied.
+      }
     }
     // A range that had the ID of a run's writer would not know that the run may exceed its bounds.
     metadata.skipRangeIds(command.getLastRangeId());
@@ -166,7 +170,8 @@ final class BackupCommands {
    * Creates all tables of the import or none, and returns them. Their expiry resumes at {@code
    * timeMillis}.
    */
-  List<Table> finishImport(int snapshotId, long timeMillis) throws RpcException {
+  List<Table> finishImport(int snapshotId, boolean allowsFutureSnapshot, long timeMillis)
+      throws RpcException {
     Snapshot snapshot = requireImported(getSnapshot(snapshotId));
     long token = snapshot.getCreationToken();
     List<Table> sources = new ArrayList<>();
@@ -175,6 +180,9 @@ final class BackupCommands {
           coversAllKeys(source),
           "the ranges of table '" + source.describeName() + "' overlap or leave a gap");
       if (tables.findCreatedTable(source.getInfo().getName(), token) == null) {
+        if (!allowsFutureSnapshot) {
+          snapshots.checkSnapshotTime(source.getInfo(), timeMillis);
+        }
         sources.add(source);
       }
     }

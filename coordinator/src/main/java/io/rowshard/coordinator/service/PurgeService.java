@@ -8,12 +8,14 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.PurgeStatus;
 import io.rowshard.protocol.proto.PurgeWait;
 import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -23,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class PurgeService {
   /** A purge is forgotten when no command has polled it for this long. */
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  /** Servers keep a marker for the longest delivery timeout, by their estimates of the time. */
+  private static final long MARKER_RETENTION_MILLIS = Limits.MAX_DELIVERY_TIMEOUT_MILLIS + 5_000;
 
   private final EventLoop loop;
   private final Metadata metadata;
@@ -69,14 +75,40 @@ public final class PurgeService {
           table != null
               && table.record.getPurgePrecedesExpiry()
               && !tables.isExpiryLate(table.getInfo(), timeMillis);
-      // The caller's own start may have failed, and a finished purge omits later deletes.
-      if (hasExpiryCaughtUp || (table != null && !table.record.getPurgeUnfinished())) {
+      long markersExpiryMillis = table == null ? 0 : findMarkersExpiryMillis(table);
+      boolean haveMarkersExpired = markersExpiryMillis != 0 && markersExpiryMillis <= timeMillis;
+      if (table != null && !table.record.getPurgeUnfinished()) {
+        // The caller's own start may have failed, and a finished purge omits later deletes.
         tables.startPurge(name, Long.MAX_VALUE, timeMillis);
+      } else if (table != null && (hasExpiryCaughtUp || haveMarkersExpired)) {
+        boolean followsMarkers = haveMarkersExpired || table.record.getPurgeFollowsMarkers();
+        tables.startPurge(name, Long.MAX_VALUE, timeMillis, followsMarkers);
       }
       purge = new Purge(name, table);
       purges.put(command, purge);
     }
     return purge.pollStatus();
+  }
+
+  /**
+   * Returns when the delete markers that the table's latest purge has kept may be dropped. It is 0
+   * if ranges remain to be rewritten, or no marker precedes the purge.
+   */
+  private static long findMarkersExpiryMillis(Table table) {
+    long purgeVersion = table.getInfo().getPurgeVersion();
+    if (table.record.getPurgeFollowsMarkers()
+        || table.ranges.stream().anyMatch(range -> range.getPurgedVersion() < purgeVersion)) {
+      return 0;
+    }
+    return findRetainedMarkersExpiryMillis(table);
+  }
+
+  private static long findRetainedMarkersExpiryMillis(Table table) {
+    long markerMillis =
+        table.ranges.stream()
+            .mapToLong(range -> range.decodeRecord().getManifest().getRetainedMarkerMillis())
+            .reduce(0, Math::max);
+    return markerMillis == 0 ? 0 : markerMillis + MARKER_RETENTION_MILLIS;
   }
 
   /** Returns the table {@code name}, or null if it has been dropped. */
@@ -104,6 +136,7 @@ public final class PurgeService {
     private final @Nullable Table table;
     private final long version;
     private final boolean precedesExpiry;
+    private final boolean followsMarkers;
     private final PurgeStatus.Builder result = PurgeStatus.newBuilder();
     private @Nullable FileSweep sweep;
     private @Nullable PurgeWait wait =
@@ -115,6 +148,7 @@ public final class PurgeService {
       this.table = table;
       version = table == null ? Long.MAX_VALUE : table.getInfo().getPurgeVersion();
       precedesExpiry = table != null && table.record.getPurgePrecedesExpiry();
+      followsMarkers = table != null && table.record.getPurgeFollowsMarkers();
     }
 
     private PurgeStatus pollStatus() {
@@ -122,6 +156,7 @@ public final class PurgeService {
       if (wait == null
           && result.getSnapshotNamesCount() == 0
           && result.getUnreachableServersCount() == 0
+          && result.getMarkersExpiryMillis() == 0
           && table != null
           && !table.getInfo().getDropped()
           && table.getInfo().getPurgeVersion() == version) {
@@ -141,9 +176,14 @@ public final class PurgeService {
         if (wait != null) {
           return;
         }
-        result.setPrecedesExpiry(precedesExpiry && table != null && mayHaveExpiringData(table));
+        result.setMarkersExpiryMillis(
+            table == null || followsMarkers ? 0 : findRetainedMarkersExpiryMillis(table));
+        result.setPrecedesExpiry(
+            result.getMarkersExpiryMillis() != 0
+                || (precedesExpiry && table != null && mayHaveExpiringData(table)));
         // The sweep may spare the files of a snapshot that is deleted after its start.
         result.clearSnapshotNames().addAllSnapshotNames(listSnapshotNames());
+        result.clearUnknownOriginTableNames().addAllUnknownOriginTableNames(listUnknownOrigins());
         sweep = new FileSweep(loop, metadata, committer, channelFactory);
       }
       wait = sweep.advanceSweep();
@@ -180,14 +220,29 @@ public final class PurgeService {
           .toList();
     }
 
+    /** Returns the names of the tables whose unknown origin relates a snapshot to this purge. */
+    private List<String> listUnknownOrigins() {
+      return metadata.getSnapshots().stream()
+          .flatMap(snapshot -> snapshot.tables().stream())
+          .filter(copy -> isUnpurgedCopy(copy) && !copy.getInfo().getName().equals(tableName))
+          .flatMap(this::streamUnknownOrigins)
+          .map(TableInfo::getName)
+          .distinct()
+          .toList();
+    }
+
+    private Stream<TableInfo> streamUnknownOrigins(Table copy) {
+      return (table == null ? Stream.of(copy) : Stream.of(table, copy))
+          .map(Table::getInfo)
+          .filter(TableOrigins::hasUnknownOrigin);
+    }
+
     private boolean isUnpurgedCopy(Table copy) {
       boolean hasSameOrigin =
           copy.getInfo().getName().equals(tableName)
               || copy.getInfo().getOriginName().equals(tableName)
-              || LegacyOrigins.mayDescendFrom(metadata, copy, tableName)
-              || (table != null
-                  && (copy.isRelatedTo(table)
-                      || LegacyOrigins.mayDescendFrom(metadata, table, copy)));
+              || (table != null && copy.isRelatedTo(table))
+              || streamUnknownOrigins(copy).findAny().isPresent();
       long purgedVersion = copy.record.getSnapshot().getPurgedVersion();
       return copy.wasRestoredAs(tableName)
           || (hasSameOrigin && purgedVersion < version)

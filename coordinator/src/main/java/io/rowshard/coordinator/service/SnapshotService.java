@@ -12,6 +12,7 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.RangeHeap;
 import io.rowshard.protocol.cluster.TableExpiry;
@@ -31,6 +32,7 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.ExponentialBackoff;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -51,6 +53,9 @@ public final class SnapshotService {
   /** A failed attempt may have delayed replies and caused a flush of every range. */
   private static final ExponentialBackoff BACKOFF =
       new ExponentialBackoff(MILLISECONDS.toNanos(500), SECONDS.toNanos(8));
+
+  /** The clocks of two clusters may differ by this much. */
+  private static final long MAX_SNAPSHOT_LEAD_MILLIS = 5_000;
 
   private final EventLoop loop;
   private final Metadata metadata;
@@ -298,6 +303,9 @@ public final class SnapshotService {
         "table '%s' has lost runs through accept-loss; restore a backup instead, or its remaining rows with --allow-damaged (in Java, restoreDamagedSnapshot)"
             .formatted(source.describeName()));
     checkRestorable(List.of(source), baseVersion, timeMillis);
+    if (!command.getAllowFutureSnapshot()) {
+      checkSnapshotTime(source.getInfo(), timeMillis);
+    }
     String newName = command.getNewTableName();
     List<Table> ancestors = listNewAncestors(command.getTableName(), newName);
     Table table = copyTable(source, newName, command.getToken(), timeMillis);
@@ -349,6 +357,22 @@ public final class SnapshotService {
     tables.checkCanAddTables(baseVersion);
   }
 
+  /**
+   * A restored table's cutoffs and timestamps are never below those of its snapshot, so one from
+   * the future would treat current events as expired. {@code timeMillis} is 0 if it is not known.
+   */
+  void checkSnapshotTime(TableInfo source, long timeMillis) throws RpcException {
+    long snapshotMillis = TableExpiry.getSnapshotTimeMillis(source);
+    long nowMillis = Math.max(timeMillis, metadata.getExpiryTimeMillis());
+    TableCommands.requireValid(
+        timeMillis == 0 || snapshotMillis - nowMillis <= MAX_SNAPSHOT_LEAD_MILLIS,
+        "the snapshot of table '%s' was taken at %s, but the cluster time is %s; correct the clocks and run 'rowshard confirm-time', or if the snapshot's time is wrong, pass --allow-future-snapshot (in Java, RestoreOption.ALLOW_FUTURE_SNAPSHOT)"
+            .formatted(
+                source.getName(),
+                Instant.ofEpochMilli(snapshotMillis),
+                Instant.ofEpochMilli(nowMillis)));
+  }
+
   Table copyTable(Table source, String name, long token, long timeMillis) {
     TableInfo.Builder info = TableOrigins.renameTable(source.getInfo(), name).clearSnapshotId();
     ExpiryPause.Builder pause = info.getExpiryPausesBuilder(info.getExpiryPausesCount() - 1);
@@ -357,6 +381,14 @@ public final class SnapshotService {
         .setLeadMillis(Math.max(0, computeMaxTimestampMillis(source) + 1 - pause.getStartMillis()))
         .setExpiredBeforeMillis(
             TableExpiry.computeMinTimestampMillis(source.getInfo(), info.getExpiredBeforeMillis()));
+    if (metadata.getClusterVersion().isEnabled(Feature.RESTORE_ORIGIN_RULES)
+        && !info.hasMinTimestampMillis()) {
+      info.setMinTimestampMillis(0);
+    }
+    if (info.getColumnPrefixesCount() == 0 && metadata.wasTableDropped(name)) {
+      // Servers cannot test a write that was validated for the dropped table against this schema.
+      info.setMinWriteVersion(metadata.getMap().getVersion() + 1);
+    }
     Table table = tables.addTable(info, token);
     for (Range range : source.ranges) {
       RangeRecord record = range.decodeRecord();
@@ -365,6 +397,17 @@ public final class SnapshotService {
     }
     LOG.info("Restored table '{}' as '{}'", source.describeName(), name);
     return table;
+  }
+
+  /** At finalization, gives earlier restores the {@code min_timestamp_millis} of a new one. */
+  static void migrateRestoredTables(Metadata metadata) {
+    for (Table table : List.copyOf(metadata.getTables())) {
+      TableInfo info = table.getInfo();
+      if (TableExpiry.hasSnapshotPause(info) && !info.hasMinTimestampMillis()) {
+        metadata.putTable(
+            table.record.toBuilder().setTable(info.toBuilder().setMinTimestampMillis(0)));
+      }
+    }
   }
 
   /** Returns an upper bound on the timestamps in {@code source}, plus their earlier pauses. */

@@ -10,6 +10,7 @@ import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.TableExpiry;
+import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableInfoOrBuilder;
@@ -169,6 +170,38 @@ final class TableCommands {
     updateOptions(table, baseVersion, options);
   }
 
+  /** Sets the origin of the table with the command's name, and of its copies in snapshots. */
+  void declareOrigin(AdminRequest.DeclareOrigin command, long baseVersion) throws RpcException {
+    metadata.getClusterVersion().checkEnabled(Feature.RESTORE_ORIGIN_RULES);
+    validateName("table", command.getOriginName());
+    List<Table> namedTables =
+        metadata
+            .streamStoredTables()
+            .filter(table -> table.getInfo().getName().equals(command.getTableName()))
+            .toList();
+    if (namedTables.isEmpty()) {
+      throw new RpcException(
+          Code.NOT_FOUND, "table '" + command.getTableName() + "' does not exist");
+    }
+    List<Table> restoredTables =
+        namedTables.stream()
+            .filter(table -> TableOrigins.hasUnrecordedRestore(table.getInfo()))
+            .toList();
+    requireValid(
+        !restoredTables.isEmpty(),
+        "the origin of table '%s' is recorded as '%s', and cannot be changed"
+            .formatted(
+                command.getTableName(), TableOrigins.getOriginName(namedTables.get(0).getInfo())));
+    for (Table table : restoredTables) {
+      requireUnchanged(table.getInfo().getMapVersion(), baseVersion);
+    }
+    for (Table table : restoredTables) {
+      metadata.putTable(
+          table.record.toBuilder()
+              .setTable(TableOrigins.declareOrigin(table.getInfo(), command.getOriginName())));
+    }
+  }
+
   void setGrant(AdminRequest.SetGrant command, long baseVersion) throws RpcException {
     Table table = getLiveTable(command.getTableId());
     String name = command.getClientName();
@@ -228,6 +261,12 @@ final class TableCommands {
    * Makes the owners purge all that is obsolete or expired now. {@code timeMillis} is the vote's.
    */
   void startPurge(String name, long baseVersion, long timeMillis) throws RpcException {
+    startPurge(name, baseVersion, timeMillis, /* followsMarkers= */ false);
+  }
+
+  /** With {@code followsMarkers}, the delete markers that this purge keeps do not concern it. */
+  void startPurge(String name, long baseVersion, long timeMillis, boolean followsMarkers)
+      throws RpcException {
     Table table = PurgeService.findPurgeableTable(metadata, name);
     if (table != null && table.getInfo().getPurgeVersion() <= baseVersion) {
       requireClusterTime(timeMillis);
@@ -235,6 +274,7 @@ final class TableCommands {
       metadata.putTable(
           table.record.toBuilder()
               .setPurgeUnfinished(true)
+              .setPurgeFollowsMarkers(followsMarkers)
               .setPurgePrecedesExpiry(isExpiryLate(table.getInfo(), timeMillis))
               .setTable(info.setPurgeVersion(metadata.getMap().getVersion() + 1)));
       LOG.info("Started a purge of table '{}'", name);
@@ -260,8 +300,13 @@ final class TableCommands {
   /** Keeps everything expired that has expired under the options of {@code info}. */
   TableInfo.Builder recordCutoffs(TableInfo info) {
     long expiryTimeMillis = metadata.getExpiryTimeMillis();
-    return info.toBuilder()
-        .setExpiredBeforeMillis(TableExpiry.computeRowCutoffMillis(info, expiryTimeMillis))
+    long rowCutoffMillis = TableExpiry.computeRowCutoffMillis(info, expiryTimeMillis);
+    TableInfo.Builder builder = info.toBuilder();
+    if (info.hasMinTimestampMillis()) {
+      builder.setMinTimestampMillis(TableExpiry.computeMinTimestampMillis(info, rowCutoffMillis));
+    }
+    return builder
+        .setExpiredBeforeMillis(rowCutoffMillis)
         .setKeysExpiredBeforeMillis(TableExpiry.computeKeyCutoffMillis(info, expiryTimeMillis));
   }
 
@@ -291,7 +336,7 @@ final class TableCommands {
       for (Table copy : snapshot.tables()) {
         boolean isRelated =
             (!table.getInfo().getOriginName().isEmpty() && copy.isRelatedTo(table))
-                || LegacyOrigins.mayDescendFrom(metadata, table, copy);
+                || TableOrigins.hasUnknownOrigin(table.getInfo());
         if (isRelated && !copy.wasRestoredAs(name) && copy.admitsRestoredName()) {
           metadata.putMembership(
               copy, copy.record.getSnapshot().toBuilder().addRestoredNames(name));

@@ -9,7 +9,8 @@ import java.util.function.Consumer;
  * that raises the version, and a server applies both in one step. A new cluster needs none.
  */
 final class VersionMigrations {
-  private static final List<Consumer<Metadata>> MIGRATIONS = List.of();
+  private static final List<Consumer<Metadata>> MIGRATIONS =
+      List.of(SnapshotService::migrateRestoredTables);
 
   private VersionMigrations() {}
 

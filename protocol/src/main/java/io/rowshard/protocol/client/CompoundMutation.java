@@ -21,15 +21,27 @@ import org.jspecify.annotations.Nullable;
  * @param returnsCells whether the result includes appended cells, and not only counters
  * @param usesDeleteMarkers whether a {@link Kind#DELETE} with a timestamp leaves a marker with that
  *     timestamp, and a {@link Kind#PUT} whose timestamp is not above its column's marker is skipped
+ * @param keepsFutureTimestamps whether an increment or append adds 1 to a timestamp in the future,
+ *     instead of replacing it. A cluster whose version lacks this ignores it.
  */
 @SuppressWarnings("ArrayRecordComponent") // The arrays are never modified or compared.
 public record CompoundMutation(
-    @Nullable Check check, List<Step> steps, boolean returnsCells, boolean usesDeleteMarkers) {
+    @Nullable Check check,
+    List<Step> steps,
+    boolean returnsCells,
+    boolean usesDeleteMarkers,
+    boolean keepsFutureTimestamps) {
   private static final int RETURNS_CELLS_FLAG = 1;
   private static final int DELETE_MARKERS_FLAG = 2;
+  private static final int FUTURE_TIMESTAMPS_FLAG = 4;
 
   public CompoundMutation(@Nullable Check check, List<Step> steps, boolean returnsCells) {
-    this(check, steps, returnsCells, /* usesDeleteMarkers= */ false);
+    this(
+        check,
+        steps,
+        returnsCells,
+        /* usesDeleteMarkers= */ false,
+        /* keepsFutureTimestamps= */ false);
   }
 
   /** The condition, which is tested before the first step. */
@@ -93,7 +105,11 @@ public record CompoundMutation(
       steps.add(new Step(kind, timestampMillis, operands[0], operands[1]));
     }
     return new CompoundMutation(
-        check, steps, (flags & RETURNS_CELLS_FLAG) != 0, (flags & DELETE_MARKERS_FLAG) != 0);
+        check,
+        steps,
+        (flags & RETURNS_CELLS_FLAG) != 0,
+        (flags & DELETE_MARKERS_FLAG) != 0,
+        (flags & FUTURE_TIMESTAMPS_FLAG) != 0);
   }
 
   private static byte[][] readOperands(ByteBuf source) {
@@ -120,7 +136,9 @@ public record CompoundMutation(
   @SuppressWarnings("EnumOrdinal") // Both enums document it as their ID.
   public void encode(ByteBuf target) {
     int flags =
-        (returnsCells ? RETURNS_CELLS_FLAG : 0) | (usesDeleteMarkers ? DELETE_MARKERS_FLAG : 0);
+        (returnsCells ? RETURNS_CELLS_FLAG : 0)
+            | (usesDeleteMarkers ? DELETE_MARKERS_FLAG : 0)
+            | (keepsFutureTimestamps ? FUTURE_TIMESTAMPS_FLAG : 0);
     target.writeByte(flags).writeBoolean(check != null);
     if (check != null) {
       target.writeByte(check.comparison.ordinal());

@@ -37,9 +37,9 @@ public final class TableExpiry {
     long resultMillis = timestampMillis;
     for (int index = table.getExpiryPausesCount() - 1; index >= 0; index--) {
       ExpiryPause pause = table.getExpiryPauses(index);
-      if (isLoweredBy(pause, resultMillis)) {
-        resultMillis =
-            Math.max(resultMillis - getLengthMillis(pause), pause.getExpiredBeforeMillis());
+      long floorMillis = getFloorMillis(table, pause);
+      if (resultMillis > floorMillis && precedesRestore(resultMillis, pause)) {
+        resultMillis = Math.max(resultMillis - getLengthMillis(pause), floorMillis);
       }
     }
     return resultMillis;
@@ -57,19 +57,26 @@ public final class TableExpiry {
 
   /**
    * Returns the least timestamp for which {@link #computeExpiryTimestampMillis} is at least {@code
-   * rowCutoffMillis}. A put with a lower one has already expired.
+   * rowCutoffMillis}. A put with a lower one has already expired. With a time to live, so has one
+   * that only a pause's floor would keep above the cutoff: it would expire late.
+   *
+   * <p>The result must never decrease, or the retry of a refused put would count as a duplicate.
    */
   public static long computeMinTimestampMillis(TableInfo table, long rowCutoffMillis) {
+    boolean refusesFloor =
+        table.hasMinTimestampMillis() && table.getOptions().getTimeToLiveMillis() > 0;
     long resultMillis = rowCutoffMillis;
     for (ExpiryPause pause : table.getExpiryPausesList()) {
-      if (isLoweredBy(pause, resultMillis)) {
+      long floorMillis = getFloorMillis(table, pause);
+      boolean isRaised = refusesFloor ? resultMillis >= floorMillis : resultMillis > floorMillis;
+      if (isRaised && precedesRestore(resultMillis, pause)) {
         resultMillis =
             Math.min(
                 resultMillis + getLengthMillis(pause),
                 pause.getEndMillis() + pause.getLeadMillis());
       }
     }
-    return resultMillis;
+    return Math.max(resultMillis, table.getMinTimestampMillis());
   }
 
   /** Returns whether {@code table} belongs to a snapshot or was restored from one. */
@@ -114,10 +121,20 @@ public final class TableExpiry {
     return Math.max(pause.getStartMillis(), pause.getClusterTimeMillis());
   }
 
-  private static boolean isLoweredBy(ExpiryPause pause, long timestampMillis) {
-    return pause.hasExpiredBeforeMillis()
-        && timestampMillis > pause.getExpiredBeforeMillis()
+  /** Returns whether a restore ended {@code pause}, and it applies to {@code timestampMillis}. */
+  private static boolean precedesRestore(long timestampMillis, ExpiryPause pause) {
+    return !pause.getClockStep()
+        && pause.hasEndMillis()
         && timestampMillis < pause.getEndMillis() + pause.getLeadMillis();
+  }
+
+  /** Returns the value below which {@code pause} lowers no timestamp, because it has expired. */
+  private static long getFloorMillis(TableInfo table, ExpiryPause pause) {
+    if (pause.hasExpiredBeforeMillis()) {
+      return pause.getExpiredBeforeMillis();
+    }
+    // In cluster version 1, a pause without a floor lowers nothing.
+    return table.hasMinTimestampMillis() ? table.getExpiredBeforeMillis() : Long.MAX_VALUE;
   }
 
   private static long getLengthMillis(ExpiryPause pause) {

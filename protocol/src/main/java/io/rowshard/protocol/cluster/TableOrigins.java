@@ -16,6 +16,26 @@ public final class TableOrigins {
     return TableExpiry.hasSnapshotPause(table) ? table.getOriginTableId() : table.getTableId();
   }
 
+  /** Returns whether a restore in the history of {@code table} did not record its source. */
+  public static boolean hasUnrecordedRestore(TableInfo table) {
+    return table.getExpiryPausesList().stream()
+        .anyMatch(
+            pause ->
+                !pause.getClockStep() && pause.hasEndMillis() && !pause.hasExpiredBeforeMillis());
+  }
+
+  /** Returns whether {@code table} may hold data of any other table. */
+  public static boolean hasUnknownOrigin(TableInfo table) {
+    return hasUnrecordedRestore(table) && !table.getOriginDeclared();
+  }
+
+  /** Returns a copy of {@code table} with the origin that an operator has named. */
+  public static TableInfo.Builder declareOrigin(TableInfo table, String originName) {
+    return table.toBuilder()
+        .setOriginName(originName.equals(table.getName()) ? "" : originName)
+        .setOriginDeclared(true);
+  }
+
   /** Returns a copy of {@code table} with another name and the same origin. */
   public static TableInfo.Builder renameTable(TableInfo table, String name) {
     String originName = getOriginName(table);

@@ -2,6 +2,7 @@ package io.rowshard.protocol.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -9,8 +10,11 @@ import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.client.CompoundMutation.Check;
 import io.rowshard.protocol.client.CompoundMutation.Kind;
 import io.rowshard.protocol.client.CompoundMutation.Step;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,7 +70,25 @@ final class CompoundFormatTest {
 
   @Test
   void deleteMarkerFlagKeepsItsEncoding() {
-    assertThat(encodeAsHex(new CompoundMutation(null, List.of(), false, true))).isEqualTo("0200");
+    assertThat(encodeAsHex(new CompoundMutation(null, List.of(), false, true, false)))
+        .isEqualTo("0200");
+  }
+
+  @Test
+  void futureTimestampsKeepTheirEncoding() {
+    assertThat(encodeAsHex(new CompoundMutation(null, List.of(), false, false, true)))
+        .isEqualTo("0400");
+    SortedMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+    values.put(new byte[] {1}, new byte[] {2});
+    String header = "01" + "8000000000000000";
+
+    assertThat(
+            HexFormat.of()
+                .formatHex(CompoundResult.withTimestamps(values, new long[] {5}).encode()))
+        .isEqualTo(header + "0001" + "00000009" + "01" + "0000000000000005" + "02");
+    byte[] truncated = HexFormat.of().parseHex(header + "0001" + "00000001" + "01" + "02");
+    assertThatThrownBy(() -> CompoundResult.decode(Unpooled.wrappedBuffer(truncated)))
+        .isInstanceOf(IndexOutOfBoundsException.class);
   }
 
   @Test

@@ -75,6 +75,18 @@ final class RunDownload {
             });
   }
 
+  /**
+   * No manifest lists the finished files yet, so nothing repairs them. If one has lost a replica,
+   * the job copies them again. Each call also starts the checks that are due.
+   */
+  private boolean abortIfDamaged() {
+    boolean isDamaged = newFiles.stream().anyMatch(files::isDamaged);
+    if (isDamaged) {
+      abort(new RpcException(Code.UNAVAILABLE, "a downloaded run has lost a replica"));
+    }
+    return isDamaged;
+  }
+
   private void copyNextRun() {
     if (newFiles.size() == request.getFilesCount()) {
       result.complete(newFiles);
@@ -122,7 +134,7 @@ final class RunDownload {
     loop.observe(
         step,
         value -> {
-          if (!result.isDone()) {
+          if (!result.isDone() && !abortIfDamaged()) {
             next.accept(value);
           }
         },

@@ -74,12 +74,22 @@ public final class VersionCursor {
         .append(value);
   }
 
-  /** Appends this cell. A value without its own timestamp gets {@code defaultExpiryMillis}. */
-  public void appendWithExpiryTimestamp(ByteBuilder target, long defaultExpiryMillis) {
+  /**
+   * Appends this cell. A value without its own timestamp gets both defaults, and a delete marker
+   * the first. A tombstone keeps the write time, and so outlives all that it hides.
+   */
+  public void appendWithTimestamps(
+      ByteBuilder target, long defaultMillis, long defaultExpiryMillis) {
     int cellFlags = flagsAndNameLength & ~Version.NAME_LENGTH_MASK;
     if (!hasFlag(Version.CELL_TIMESTAMP | Version.CELL_TOMBSTONE)) {
-      cellFlags |= Version.CELL_TIMESTAMP | Version.CELL_EXPIRY_TIMESTAMP;
+      timestampMillis = defaultMillis;
       expiryTimestampMillis = defaultExpiryMillis;
+      cellFlags |=
+          Version.CELL_TIMESTAMP
+              | (defaultExpiryMillis == defaultMillis ? 0 : Version.CELL_EXPIRY_TIMESTAMP);
+    } else if (isDeleteMarker() && defaultMillis != timestampMillis) {
+      timestampMillis = defaultMillis;
+      cellFlags |= Version.CELL_TIMESTAMP;
     }
     appendPrefix(target, cellFlags, valueLength).append(value);
   }

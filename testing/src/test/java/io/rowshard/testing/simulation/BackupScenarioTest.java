@@ -18,6 +18,7 @@ import io.rowshard.backup.RestoreJob;
 import io.rowshard.backup.TransferJob;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
+import io.rowshard.client.RestoreOption;
 import io.rowshard.client.Row;
 import io.rowshard.client.SnapshotDescription;
 import io.rowshard.client.TableOptions;
@@ -298,7 +299,8 @@ class BackupScenarioTest {
     assertThatThrownBy(
             () -> scenario.simulation.await(admin.restoreSnapshot("first", TABLE, "copy")))
         .hasMessageContaining("has lost runs");
-    scenario.simulation.await(admin.restoreDamagedSnapshot("first", TABLE, "copy"));
+    scenario.simulation.await(
+        admin.restoreSnapshot("first", TABLE, "copy", Set.of(RestoreOption.ALLOW_DAMAGED)));
   }
 
   @Test

@@ -195,9 +195,6 @@ final class ClockStepScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No node has measured the time, and a range's timestamps never decrease",
-      withExceptions = AssertionError.class)
   void timestampsFollowTheCorrectionOfARestartWithAllClocksAhead() {
     restartWithClocksAhead();
     simulation.runFor(Duration.ofSeconds(15));

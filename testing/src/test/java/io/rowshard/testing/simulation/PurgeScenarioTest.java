@@ -11,8 +11,10 @@ import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
+import io.rowshard.client.Mutation;
 import io.rowshard.client.PurgeResult;
 import io.rowshard.client.Put;
+import io.rowshard.client.RowMutations;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteException;
@@ -98,6 +100,34 @@ final class PurgeScenarioTest {
 
     assertThat(findSecrets()).isEmpty();
     assertThat(scenario.readText("value")).isEqualTo("first");
+  }
+
+  /** The second marker shows that a table with continual deletes can be purged. */
+  @Test
+  void purgeIsIncompleteWhileADeleteMarkerHidesDelayedPuts() {
+    start(1);
+    long nowMillis = scenario.observerProcess.getWallClockMillis();
+    saveWithMarkers(new Delete(TABLE, SECRET).add("value").maxTimestamp(nowMillis + 1_000));
+
+    assertFailure(this::purgeTable, ErrorCode.PURGE_INCOMPLETE, "delete markers");
+    saveWithMarkers(new Put(TABLE, SECRET).add("value", SECRET).timestamp(nowMillis));
+    assertThat(simulation.await(scenario.observer.get(TABLE, SECRET))).isEmpty();
+    simulation.await(scenario.startSplit());
+    scenario.crashOwner();
+    simulation.runFor(Duration.ofSeconds(20));
+    scenario.cluster.getServers().stream().filter(node -> !node.isRunning()).forEach(Node::start);
+    simulation.runFor(Duration.ofMinutes(58));
+    assertFailure(this::finishPurge, ErrorCode.PURGE_INCOMPLETE, "delete markers");
+
+    simulation.runFor(Duration.ofMinutes(2));
+    saveWithMarkers(new Delete(TABLE, toBytes("later")).add("value").maxTimestamp(nowMillis));
+    finishPurge();
+    assertThat(findSecrets()).isEmpty();
+    assertFailure(this::purgeTable, ErrorCode.PURGE_INCOMPLETE, "delete markers");
+  }
+
+  private void saveWithMarkers(Mutation mutation) {
+    scenario.save(new RowMutations(TABLE, mutation.getRowKey()).add(mutation).useDeleteMarkers());
   }
 
   @ParameterizedTest

@@ -2,19 +2,17 @@ package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Put;
-import io.rowshard.client.Row;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A table is restored from a snapshot that closely follows a raise of its time to live. */
 @ForEachSeed
@@ -22,19 +20,43 @@ final class RaisedTimeToLiveScenarioTest {
   private static final String SNAPSHOT = "snapshot";
   private static final String RESTORED = "restored";
 
-  private final Scenario scenario;
-  private final Simulation simulation;
+  private final long seed;
+  private Scenario scenario;
+  private Simulation simulation;
 
   RaisedTimeToLiveScenarioTest(long seed) {
-    scenario = new Scenario(seed);
-    simulation = scenario.simulation;
+    this.seed = seed;
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cell's expiry timestamp is never below the table's expired_before_millis",
-      withExceptions = MultipleFailuresError.class)
-  void timestampedPutExpiresOnTime() {
+  void timestampedPutIsRefusedOrExpiresOnTime() {
+    restoreTable(ClusterVersion.LATEST);
+
+    // The source table refused this age too at the time of the snapshot.
+    assertRefused(createPut(55_000));
+    scenario.save(createPut(4_000));
+    simulation.runFor(Duration.ofSeconds(54));
+    assertThat(simulation.await(scenario.observer.get(RESTORED, KEY))).isPresent();
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(simulation.await(scenario.observer.get(RESTORED, KEY))).isEmpty();
+  }
+
+  /** A server that accepted a refused put later would take its retry for a saved duplicate. */
+  @Test
+  void refusalStartsAtFinalizationAndOutlivesTheTimeToLive() {
+    restoreTable(ClusterVersion.V1);
+    Put put = createPut(55_000);
+    scenario.save(put);
+
+    scenario.finalizeUpgrade();
+    assertRefused(put);
+    simulation.await(scenario.getAdmin().alterTable(RESTORED, TableOptions.DEFAULT));
+    assertRefused(put);
+  }
+
+  private void restoreTable(ClusterVersion version) {
+    scenario = new Scenario(seed, version);
+    simulation = scenario.simulation;
     AsyncAdmin admin = scenario.getAdmin();
     for (int seconds : List.of(5, 60)) {
       simulation.await(
@@ -44,12 +66,16 @@ final class RaisedTimeToLiveScenarioTest {
     simulation.await(admin.createSnapshot(SNAPSHOT, List.of(TABLE)));
     simulation.runFor(Duration.ofSeconds(60));
     simulation.await(admin.restoreSnapshot(SNAPSHOT, TABLE, RESTORED));
-    long timestampMillis = scenario.observerProcess.getWallClockMillis() - 55_000;
-    scenario.save(new Put(RESTORED, KEY).add("value", KEY).timestamp(timestampMillis));
+  }
 
-    simulation.runFor(Duration.ofSeconds(15));
+  private void assertRefused(Put put) {
+    assertThat(scenario.awaitFailure(scenario.client.write(put)).getCode())
+        .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+  }
 
-    Optional<Row> row = simulation.await(scenario.observer.get(RESTORED, KEY));
-    assertSoftly(softly -> softly.assertThat(row).as("the row 10 s after its expiry").isEmpty());
+  private Put createPut(long ageMillis) {
+    return new Put(RESTORED, KEY)
+        .add("value", KEY)
+        .timestamp(scenario.observerProcess.getWallClockMillis() - ageMillis);
   }
 }

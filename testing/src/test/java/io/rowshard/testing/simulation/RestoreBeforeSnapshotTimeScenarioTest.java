@@ -2,6 +2,7 @@ package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.backup.BackupJob;
@@ -11,7 +12,9 @@ import io.rowshard.backup.RestoreJob;
 import io.rowshard.backup.TransferJob;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
+import io.rowshard.client.RestoreOption;
 import io.rowshard.client.TableOptions;
+import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.runtime.Address;
 import io.rowshard.simulator.SimulatedProcess;
@@ -19,9 +22,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster rejects the correction of its slow clocks, and restores a backup from its future. */
 @ForEachSeed
@@ -40,7 +43,7 @@ final class RestoreBeforeSnapshotTimeScenarioTest {
 
   @Test
   void replayCountsOnce(@TempDir Path directory) throws IOException {
-    long eventMillis = restoreIntoSlowCluster(directory);
+    long eventMillis = restoreIntoSlowCluster(directory, /* allowsFutureSnapshot= */ true);
     scenario.save(createNewEvent());
     assertReplaysHaveNoEffect(eventMillis);
 
@@ -53,24 +56,47 @@ final class RestoreBeforeSnapshotTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its event time is also that of events whose keys expired before the snapshot",
-      withExceptions = AssertionError.class)
-  void eventWithTheClusterTimeIsSaved(@TempDir Path directory) throws IOException {
-    restoreIntoSlowCluster(directory);
-    long nowMillis = scenario.observerProcess.getWallClockMillis();
+  void restoreIsRefusedUntilTheClusterHasTheCorrectTime(@TempDir Path directory)
+      throws IOException {
+    assertThatThrownBy(() -> restoreIntoSlowCluster(directory, /* allowsFutureSnapshot= */ false))
+        .hasMessageContaining("--allow-future-snapshot");
+    assertThat(scenario.simulation.await(scenario.getAdmin().listSnapshots())).isEmpty();
 
-    var write = scenario.client.write(createNewEvent().idempotencyKey(toBytes("new"), nowMillis));
+    scenario.simulation.await(scenario.getAdmin().confirmTime(/* discardsStep= */ false));
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    scenario.save(Scenario.createPut("updates the client's estimate of the time"));
+    awaitJob(createRestoreJob(directory));
 
-    scenario.simulation.runUntil(write::isDone);
-    assertThat(write).isCompleted();
+    long nowMillis = scenario.readRow().getTimestamp("value");
+    scenario.save(createNewEvent().idempotencyKey(toBytes("new"), nowMillis));
+  }
+
+  @Test
+  void snapshotFromBeforeAClockCorrectionNeedsTheOption() {
+    List<Node> nodes = scenario.cluster.getNodes();
+    nodes.forEach(Node::kill);
+    nodes.forEach(node -> node.getMachine().jumpWallClock(Duration.ofDays(1)));
+    nodes.forEach(Node::start);
+    scenario.simulation.runFor(Duration.ofSeconds(15));
+    AsyncAdmin admin = scenario.getAdmin();
+    scenario.simulation.await(admin.createSnapshot("early", List.of(Scenario.TABLE)));
+    nodes.forEach(node -> node.getMachine().jumpWallClock(Duration.ofDays(-1)));
+    scenario.simulation.runFor(ClockFaults.READING_LIFETIME);
+
+    assertThatThrownBy(
+            () -> scenario.simulation.await(admin.restoreSnapshot("early", Scenario.TABLE, TABLE)))
+        .hasMessageContaining("--allow-future-snapshot");
+    scenario.simulation.await(
+        admin.restoreSnapshot(
+            "early", Scenario.TABLE, TABLE, Set.of(RestoreOption.ALLOW_FUTURE_SNAPSHOT)));
+    assertThat(scenario.simulation.await(scenario.observer.get(TABLE, Scenario.KEY))).isPresent();
   }
 
   /** Returns the time of an event whose key expired before the snapshot. */
   @CanIgnoreReturnValue
-  private long restoreIntoSlowCluster(Path directory) throws IOException {
-    BackupLocation location =
-        BackupLocation.newBuilder().setDirectory(directory.toString()).build();
+  private long restoreIntoSlowCluster(Path directory, boolean allowsFutureSnapshot)
+      throws IOException {
+    BackupLocation location = createLocation(directory);
     BackupRepository repository = BackupRepository.open(location);
     TableOptions options = new TableOptions(LIFETIME.multipliedBy(10), LIFETIME);
     scenario.simulation.await(
@@ -86,8 +112,19 @@ final class RestoreBeforeSnapshotTimeScenarioTest {
     scenario.simulation.runFor(ClockFaults.READING_LIFETIME);
     nodes.forEach(node -> node.getMachine().jumpWallClock(Duration.ofMinutes(3)));
     scenario.simulation.runFor(ClockFaults.READING_LIFETIME);
-    awaitJob(new RestoreJob(connectToCluster(), location, repository.readManifest("backup")));
+    awaitJob(createRestoreJob(directory).setAllowsFutureSnapshot(allowsFutureSnapshot));
     return eventMillis;
+  }
+
+  private static BackupLocation createLocation(Path directory) {
+    return BackupLocation.newBuilder().setDirectory(directory.toString()).build();
+  }
+
+  private RestoreJob createRestoreJob(Path directory) throws IOException {
+    BackupLocation location = createLocation(directory);
+    try (BackupRepository repository = BackupRepository.open(location)) {
+      return new RestoreJob(connectToCluster(), location, repository.readManifest("backup"));
+    }
   }
 
   private void assertReplaysHaveNoEffect(long eventMillis) {

@@ -14,6 +14,7 @@ import io.rowshard.client.Permission;
 import io.rowshard.client.PurgeResult;
 import io.rowshard.client.RangeDescription;
 import io.rowshard.client.RangeLocation;
+import io.rowshard.client.RestoreOption;
 import io.rowshard.client.RowKeys;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.SnapshotDescription;
@@ -60,7 +61,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -180,6 +180,18 @@ public final class AsyncAdmin {
                       .setIdempotencyKeyRetentionMillis(
                           options.idempotencyKeyRetention().toMillis()));
         });
+  }
+
+  public CompletableFuture<Void> declareTableOrigin(String table, String origin) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getDeclareOriginBuilder().setTableName(table).setOriginName(origin);
+    return runCommand(
+        "declareTableOrigin of table=" + table,
+        operation ->
+            findTable(
+                operation,
+                table,
+                found -> sendCommand(operation, request.setBaseMapVersion(found.getMapVersion()))));
   }
 
   public CompletableFuture<Void> dropTable(String table) {
@@ -353,21 +365,17 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<Void> restoreSnapshot(String snapshot, String table, String newTable) {
-    return restoreTable(snapshot, table, newTable, /* allowsDamage= */ false);
+    return restoreSnapshot(snapshot, table, newTable, Set.of());
   }
 
-  public CompletableFuture<Void> restoreDamagedSnapshot(
-      String snapshot, String table, String newTable) {
-    return restoreTable(snapshot, table, newTable, /* allowsDamage= */ true);
-  }
-
-  private CompletableFuture<Void> restoreTable(
-      String snapshot, String table, String newTable, boolean allowsDamage) {
+  public CompletableFuture<Void> restoreSnapshot(
+      String snapshot, String table, String newTable, Set<RestoreOption> options) {
     AdminRequest.RestoreSnapshot.Builder command =
         AdminRequest.RestoreSnapshot.newBuilder()
             .setTableName(table)
             .setNewTableName(newTable)
-            .setAllowDamaged(allowsDamage);
+            .setAllowDamaged(options.contains(RestoreOption.ALLOW_DAMAGED))
+            .setAllowFutureSnapshot(options.contains(RestoreOption.ALLOW_FUTURE_SNAPSHOT));
     return useSnapshot(
         "restoreSnapshot",
         snapshot,
@@ -446,21 +454,11 @@ public final class AsyncAdmin {
       operation.handleFailure(new RpcException(Code.UNAVAILABLE, status.getWait().getReason()));
       return;
     }
-    StringJoiner holders = new StringJoiner(" and ");
-    if (status.getSnapshotNamesCount() > 0) {
-      holders.add("the snapshots " + status.getSnapshotNamesList());
-    }
-    if (status.getUnreachableServersCount() > 0) {
-      holders.add("the unreachable servers " + status.getUnreachableServersList());
-    }
-    if (status.getPrecedesExpiry()) {
-      holders.add(
-          "the table, whose expiry has not caught up with the clocks since an outage (see 'rowshard confirm-time'),");
-    }
-    if (holders.length() == 0) {
+    String remainder = PurgeRemainders.describeRemainder(status);
+    if (remainder == null) {
       operation.complete(new PurgeResult(List.copyOf(status.getRemovedServersList())));
     } else {
-      operation.fail(ErrorCode.PURGE_INCOMPLETE, holders + " may still hold purged data");
+      operation.fail(ErrorCode.PURGE_INCOMPLETE, remainder);
     }
   }
 

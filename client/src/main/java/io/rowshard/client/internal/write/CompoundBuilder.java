@@ -59,8 +59,11 @@ final class CompoundBuilder {
                 condition.getColumn(),
                 condition.getValue());
     boolean usesDeleteMarkers = mutation instanceof RowMutations row && row.usesDeleteMarkers();
+    boolean keepsFutureTimestamps =
+        mutation instanceof RowMutations row && row.keepsFutureTimestamps();
     CompoundMutation compound =
-        new CompoundMutation(check, builder.steps, returnsCells, usesDeleteMarkers);
+        new CompoundMutation(
+            check, builder.steps, returnsCells, usesDeleteMarkers, keepsFutureTimestamps);
     String violation = compound.findViolation();
     checkArgument(violation == null, "%s", violation);
     return compound;

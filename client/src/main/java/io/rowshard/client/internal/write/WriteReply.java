@@ -86,8 +86,8 @@ final class WriteReply {
       CompoundResult result = decodeCompoundResult(index);
       return new WriteResult(
           result.cells().keySet().toArray(byte[][]::new),
-          result.cells().values().toArray(byte[][]::new),
-          result.timestampMillis(),
+          result.listValues(),
+          result.listTimestampsMillis(),
           result.isApplied(),
           isDuplicate);
     }

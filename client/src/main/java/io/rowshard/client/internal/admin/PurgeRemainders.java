@@ -1,0 +1,38 @@
+package io.rowshard.client.internal.admin;
+
+import io.rowshard.protocol.proto.PurgeStatus;
+import java.time.Instant;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Explains why a purge that has ended is incomplete. */
+final class PurgeRemainders {
+  private PurgeRemainders() {}
+
+  /** Returns what may still hold purged data, or null if the purge is complete. */
+  static @Nullable String describeRemainder(PurgeStatus status) {
+    StringJoiner holders = new StringJoiner(" and ");
+    if (status.getSnapshotNamesCount() > 0) {
+      holders.add("the snapshots " + status.getSnapshotNamesList());
+    }
+    if (status.getUnreachableServersCount() > 0) {
+      holders.add("the unreachable servers " + status.getUnreachableServersList());
+    }
+    if (status.getMarkersExpiryMillis() != 0) {
+      holders.add(
+          "the table's delete markers, which must hide delayed puts until %s,"
+              .formatted(Instant.ofEpochMilli(status.getMarkersExpiryMillis())));
+    } else if (status.getPrecedesExpiry()) {
+      holders.add(
+          "the table, whose expiry has not caught up with the clocks since an outage (see 'rowshard confirm-time'),");
+    }
+    if (holders.length() == 0) {
+      return null;
+    }
+    String remainder = holders + " may still hold purged data";
+    return status.getUnknownOriginTableNamesCount() == 0
+        ? remainder
+        : "%s; the restored tables %s count as copies of every table, until you name their sources with 'table alter TABLE --origin NAME' (in Java, declareTableOrigin)"
+            .formatted(remainder, status.getUnknownOriginTableNamesList());
+  }
+}
