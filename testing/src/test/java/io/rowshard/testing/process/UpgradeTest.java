@@ -9,19 +9,21 @@ import static io.rowshard.testing.process.UpgradeDataset.RETAINED_TABLE;
 import static io.rowshard.testing.process.UpgradeDataset.ROUND_COUNT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.Admin;
 import io.rowshard.client.Append;
 import io.rowshard.client.Delete;
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Permission;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.RowshardException;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.WriteResult;
 import java.nio.file.Path;
@@ -42,8 +44,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * Starts this release on the directories of a cluster that an earlier release wrote until a
@@ -108,18 +108,23 @@ final class UpgradeTest {
     }
   }
 
+  /** The finalization falls into the catch-up of version 1, which would take years. */
   @Test
-  @ExpectedToFail(
-      value = "After a long outage of all nodes, expiry resumes at the stored time",
-      withExceptions = MultipleFailuresError.class)
-  void firstReadReturnsNoRowThatExpiredDuringTheOutage(@TempDir Path directory) throws Exception {
+  void noReadReturnsARowThatExpiredDuringTheOutage(@TempDir Path directory) throws Exception {
     unpackFixture("a0193c9c", directory);
 
     try (TestCluster cluster =
             TestCluster.start(directory, BASE_PORT, 4, TestCluster.Routing.DIRECT, Map.of());
         RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
-      List<Row> rows = readRows(client.scan(EXPIRED_TABLE, UNBOUNDED, UNBOUNDED));
-      assertAll(() -> assertThat(rows).isEmpty());
+      client.admin().finalizeUpgrade();
+      assertThatThrownBy(() -> readRows(client.scan(EXPIRED_TABLE, UNBOUNDED, UNBOUNDED)))
+          .isInstanceOfSatisfying(
+              RowshardException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.TIME_UNCONFIRMED));
+
+      client.admin().confirmTime();
+
+      assertThat(readRows(client.scan(EXPIRED_TABLE, UNBOUNDED, UNBOUNDED))).isEmpty();
     }
   }
 
