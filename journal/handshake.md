@@ -33,7 +33,7 @@ the manual never required one spelling of `coordinators` on all nodes.
 ZooKeeper attributes a vote to the member that it dialed, so one member's vote could count twice. Each election message already named its sender, which is now
 compared. The quorum protocol names no leader, but each leader proposes epochs from its own residue classes, so a follower checks the epoch. Neither needed a new field.
 
-A library cannot change the JVM's DNS cache, so a default client still waited 25 s in the swap, without a failed write. A resolver of our own would ignore
+A library cannot change the JVM's DNS cache, so a default client still waited 25 s in the swap. In another run, where one server got an unused address, 48 of 99,070 writes failed. A resolver of our own would ignore
 the system's name service settings. Publishing IP addresses in the map as hints would be safe with this handshake, and is the next thing to try.
 
 ## Port probes
