@@ -18,6 +18,8 @@ import java.util.function.Predicate;
  */
 public final class BackupDeletion {
   /**
+   * The parts that a deletion has removed.
+   *
    * @param otherDeletionCount the other deletions at the location that are running or were
    *     interrupted
    */
@@ -35,6 +37,8 @@ public final class BackupDeletion {
   }
 
   /**
+   * Deletes the backup of {@code snapshotName}, or finishes its interrupted deletion.
+   *
    * @param areOtherDeletionsStopped releases the claims of all earlier deletions, which is safe
    *     only if none of their processes still runs
    */

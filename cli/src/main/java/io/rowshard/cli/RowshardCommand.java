@@ -8,6 +8,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import io.rowshard.benchmark.BenchCommand;
 import io.rowshard.cli.admin.BackupCommand;
+import io.rowshard.cli.admin.ConfigCommand;
 import io.rowshard.cli.admin.ConfirmTimeCommand;
 import io.rowshard.cli.admin.RangeCommand;
 import io.rowshard.cli.admin.ReplicaCommands;
@@ -76,6 +77,7 @@ public final class RowshardCommand {
           RangeCommand.class,
           SnapshotCommand.class,
           BackupCommand.class,
+          ConfigCommand.class,
           WriteCommands.PutCommand.class,
           ReadCommands.GetCommand.class,
           ReadCommands.ScanCommand.class,

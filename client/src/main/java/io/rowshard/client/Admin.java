@@ -4,6 +4,7 @@ import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PendingRepairs;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -238,6 +239,21 @@ public interface Admin {
   /** Finishes all pending repairs. */
   default void finishRepair() {
     finishRepair(listPendingRepairs());
+  }
+
+  /**
+   * Overrides settings of all nodes until they are unset, such as {@code balancing=false}. If a
+   * name or a value is invalid, nothing changes. Returns once the change is durable; each server
+   * applies it at its next contact with the coordinator.
+   */
+  void setSettings(Map<String, String> values);
+
+  /** Returns every node to its own value of the named settings. */
+  void unsetSettings(Set<String> names);
+
+  /** Returns the settings that override those of the nodes, by name. */
+  default Map<String, String> listSettings() {
+    return getClusterStatus().getSettingsMap();
   }
 
   /** Returns the active coordinator's view of servers, tables and ranges. */

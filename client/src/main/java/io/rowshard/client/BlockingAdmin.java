@@ -9,6 +9,7 @@ import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PendingRepairs;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -211,6 +212,16 @@ final class BlockingAdmin implements Admin {
   @Override
   public List<LossReport> listAcceptedLosses() {
     return Blocking.await(admin.listAcceptedLosses());
+  }
+
+  @Override
+  public void setSettings(Map<String, String> values) {
+    Blocking.await(admin.changeSettings(values, Set.of()));
+  }
+
+  @Override
+  public void unsetSettings(Set<String> names) {
+    Blocking.await(admin.changeSettings(Map.of(), names));
   }
 
   @Override

@@ -25,6 +25,7 @@ import io.rowshard.coordinator.service.ServerAdmissions;
 import io.rowshard.coordinator.service.SnapshotService;
 import io.rowshard.coordinator.service.TableChangeEnforcer;
 import io.rowshard.coordinator.service.WatchService;
+import io.rowshard.protocol.config.ClusterSettings;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.CommitRequest;
@@ -265,6 +266,11 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     List<String> witnesses = admissions.updateWitnesses(lostServers);
     finishCall();
     return witnesses;
+  }
+
+  /** Thread-safe. */
+  ClusterSettings getSettings() {
+    return metadata.getSettings();
   }
 
   long getCommittedVersion() {

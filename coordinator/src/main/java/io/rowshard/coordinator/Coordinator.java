@@ -9,6 +9,7 @@ import io.rowshard.coordinator.metadata.MetadataLoader;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.MetricsSnapshot;
+import io.rowshard.protocol.config.ClusterSettings;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FileIdList;
@@ -270,6 +271,12 @@ public final class Coordinator {
       ended.coordinator().close();
       ended.term().close();
     }
+  }
+
+  /** Returns none unless this is the active coordinator. Thread-safe. */
+  public ClusterSettings getClusterSettings() {
+    ActiveTerm current = activeTerm;
+    return current == null ? ClusterSettings.NONE : current.coordinator().getSettings();
   }
 
   /** Returns whether this is the active coordinator. Thread-safe. */

@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.auto.value.AutoBuilder;
 import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.config.ClusterSetting;
+import io.rowshard.protocol.config.ClusterSettings;
 import io.rowshard.runtime.Address;
 import java.util.List;
 
@@ -22,8 +24,8 @@ import java.util.List;
  *     range that it cannot open
  * @param balancingEnabled whether ranges move to even out count, load and disk use
  * @param silenceTimeoutNanos how long a server may send no heartbeat
- * @param stallTimeoutNanos how long its log or event loop may stall; at least {@code
- *     silenceTimeoutNanos}
+ * @param stallTimeoutNanos how long its log or event loop may stall, unless {@code
+ *     silenceTimeoutNanos} is longer
  * @param startupGraceNanos how long servers may take to return after the whole cluster was down
  * @param serverRetryCycleNanos how long a server may take to call every coordinator; an election
  *     without all coordinators waits this long after a start
@@ -60,7 +62,21 @@ public record CoordinatorConfig(
     int mapBytesPerSecond) {
   public CoordinatorConfig {
     coordinators = List.copyOf(coordinators);
-    stallTimeoutNanos = Math.max(stallTimeoutNanos, silenceTimeoutNanos);
+  }
+
+  /** Returns how long a server's log or event loop may stall. */
+  public long getEffectiveStallTimeoutNanos() {
+    return Math.max(stallTimeoutNanos, silenceTimeoutNanos);
+  }
+
+  /** Returns these settings, overridden by the cluster's. */
+  public CoordinatorConfig applySettings(ClusterSettings settings) {
+    return new AutoBuilder_CoordinatorConfig_Builder(this)
+        .evictionEnabled(settings.getValue(ClusterSetting.EVICTION, evictionEnabled))
+        .balancingEnabled(settings.getValue(ClusterSetting.BALANCING, balancingEnabled))
+        .silenceTimeoutNanos(settings.getValue(ClusterSetting.SILENCE_TIMEOUT, silenceTimeoutNanos))
+        .slowTimeoutNanos(settings.getValue(ClusterSetting.SLOW_TIMEOUT, slowTimeoutNanos))
+        .build();
   }
 
   /** Starts from the default settings. */

@@ -142,6 +142,7 @@ public final class NodeLauncher {
                     disk,
                     registry));
     runningServer = server;
+    NodeLogProvider.followSettings(server::getClusterSettings);
     return () -> new NodeState(PID, server.isReady(), false, config.getCoordinators());
   }
 
@@ -173,6 +174,7 @@ public final class NodeLauncher {
             credentials,
             runtime,
             registry);
+    NodeLogProvider.followSettings(coordinator::getClusterSettings);
     return () ->
         new NodeState(PID, coordinator.isReady(), coordinator.isActive(), config.getCoordinators());
   }

@@ -15,6 +15,7 @@ import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PrunedTableNames;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RegistrationRecord;
+import io.rowshard.protocol.proto.RunClaim;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunSample;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -38,6 +39,7 @@ final class StoredFieldsTest {
           PrunedTableNames.getDescriptor(),
           RangeRecord.getDescriptor(),
           RegistrationRecord.getDescriptor(),
+          RunClaim.getDescriptor(),
           RunFooter.getDescriptor(),
           RunSample.getDescriptor(),
           ServerInfo.getDescriptor(),

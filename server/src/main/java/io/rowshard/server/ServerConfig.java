@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.auto.value.AutoBuilder;
+import io.rowshard.protocol.config.ClusterSetting;
+import io.rowshard.protocol.config.ClusterSettings;
 import io.rowshard.runtime.Address;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.server.admission.MemoryBudget;
@@ -62,6 +64,15 @@ public record ServerConfig(
     coordinators = List.copyOf(coordinators);
     // A bulk load must reach the log limit, which paces it, before the memtables are full.
     maxLogBytes = Math.min(maxLogBytes, memoryBytes / 9);
+  }
+
+  /** Returns these settings, overridden by the cluster's. */
+  public ServerConfig applySettings(ClusterSettings settings) {
+    return new AutoBuilder_ServerConfig_Builder(this)
+        .splitBytes(settings.getValue(ClusterSetting.SPLIT_SIZE, splitBytes))
+        .splitRowsPerSecond(
+            settings.<Number>getValue(ClusterSetting.SPLIT_RATE, splitRowsPerSecond).doubleValue())
+        .build();
   }
 
   /**

@@ -1,8 +1,11 @@
 package io.rowshard.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.config.ClusterSettings;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.server.admission.Admission;
@@ -13,6 +16,7 @@ import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.load.LoadMonitor;
 import io.rowshard.server.write.WriteCall;
 import io.rowshard.storage.StorageEngine;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 
 /**
@@ -21,6 +25,7 @@ import java.util.function.LongSupplier;
  */
 public record ServerContext(
     ServerConfig config,
+    AtomicReference<ClusterSettings> clusterSettings,
     EventLoop loop,
     ServerClock clock,
     ByteBufAllocator allocator,
@@ -40,6 +45,11 @@ public record ServerContext(
    */
   public FeatureGate getFeatures() {
     return feature -> identity.getClusterVersion().isEnabled(feature);
+  }
+
+  /** Returns {@link #config}, overridden by the cluster's current settings. */
+  public ServerConfig getCurrentConfig() {
+    return config.applySettings(requireNonNull(clusterSettings.get()));
   }
 
   public WriteCall.Factory createWriteCallFactory() {

@@ -1,10 +1,13 @@
 package io.rowshard.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.config.ClusterSettings;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -35,6 +38,7 @@ import java.io.File;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +92,7 @@ public final class StorageServer {
     ServerContext context =
         new ServerContext(
             config,
+            new AtomicReference<>(ClusterSettings.NONE),
             loop,
             clock,
             network.getAllocator(),
@@ -258,6 +263,11 @@ public final class StorageServer {
         });
     membership.register();
     return server;
+  }
+
+  /** Thread-safe. */
+  public ClusterSettings getClusterSettings() {
+    return requireNonNull(context.clusterSettings().get());
   }
 
   /** Returns whether the server has a log, a map and the cluster time. Thread-safe. */

@@ -2,7 +2,7 @@ package io.rowshard.cli.node;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import io.rowshard.node.config.ValueType;
+import io.rowshard.protocol.config.ValueType;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.ITypeConverter;

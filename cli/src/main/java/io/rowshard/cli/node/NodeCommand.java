@@ -9,7 +9,7 @@ import io.rowshard.node.config.NodeConfig;
 import io.rowshard.node.config.NodeRole;
 import io.rowshard.node.config.Setting;
 import io.rowshard.node.config.Settings;
-import io.rowshard.node.config.ValueType;
+import io.rowshard.protocol.config.ValueType;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

@@ -45,9 +45,6 @@ public final class FailureDetector {
   private boolean isReportScheduled;
   private boolean closed;
 
-  /** A probe takes this last part of the silence timeout. */
-  private final long probeTimeoutNanos;
-
   public FailureDetector(
       EventLoop loop,
       CoordinatorConfig config,
@@ -58,8 +55,16 @@ public final class FailureDetector {
     this.config = config;
     this.metadata = metadata;
     this.onFailures = onFailures;
-    this.probeTimeoutNanos = config.silenceTimeoutNanos() * 2 / 5;
-    this.prober = new Prober(loop, channelFactory, probeTimeoutNanos);
+    this.prober = new Prober(loop, channelFactory, this::getProbeTimeoutNanos);
+  }
+
+  private CoordinatorConfig getConfig() {
+    return config.applySettings(metadata.getSettings());
+  }
+
+  /** A probe takes this last part of the silence timeout. */
+  private long getProbeTimeoutNanos() {
+    return getConfig().silenceTimeoutNanos() * 2 / 5;
   }
 
   /** Returns whether a process may not register yet. A restart ends an exclusion. */
@@ -84,7 +89,8 @@ public final class FailureDetector {
     contact.lastContactNanos = nowNanos;
     contact.heartbeat = heartbeat.toBuilder().clearRangeLoads().build();
     contact.isLogStalled =
-        MILLISECONDS.toNanos(heartbeat.getLogStallMillis()) >= config.stallTimeoutNanos();
+        MILLISECONDS.toNanos(heartbeat.getLogStallMillis())
+            >= getConfig().getEffectiveStallTimeoutNanos();
     if (heartbeat.getDiskFull()) {
       contact.recentlyFullUntilNanos = nowNanos + RECENTLY_FULL_NANOS;
     }
@@ -94,7 +100,7 @@ public final class FailureDetector {
         (latencyMillis - contact.meanLatencyMillis) * LATENCY_SAMPLE_WEIGHT;
     if (latencyMillis >= contact.peakLatencyMillis
         || nowNanos - contact.peakNanos
-            >= config.slowTimeoutNanos() / LATENCY_WINDOWS_PER_SLOW_TIMEOUT) {
+            >= getConfig().slowTimeoutNanos() / LATENCY_WINDOWS_PER_SLOW_TIMEOUT) {
       contact.peakLatencyMillis = latencyMillis;
       contact.peakNanos = nowNanos;
     }
@@ -130,8 +136,9 @@ public final class FailureDetector {
    */
   public void monitorSilence() {
     long nowNanos = loop.getMonotonicNanos();
-    long overdueNanos = config.silenceTimeoutNanos() - probeTimeoutNanos;
-    long nextCheckNanos = nowNanos + overdueNanos;
+    long overdueNanos = getConfig().silenceTimeoutNanos() - getProbeTimeoutNanos();
+    // A long silence timeout may be lowered meanwhile.
+    long nextCheckNanos = nowNanos + Math.min(overdueNanos, config.stallTimeoutNanos());
     List<Server> overdueServers = new ArrayList<>();
     for (Server server : metadata.getServers()) {
       ServerContact contact = server.contact;
@@ -164,7 +171,7 @@ public final class FailureDetector {
 
   private boolean isIsolated(ServerContact contact) {
     return loop.getMonotonicNanos() - contact.lastContactNanos
-        > ISOLATION_TIMEOUT_COUNT * config.stallTimeoutNanos();
+        > ISOLATION_TIMEOUT_COUNT * getConfig().getEffectiveStallTimeoutNanos();
   }
 
   private List<Server> chooseWitnesses(Server suspect, List<Server> responsiveServers) {

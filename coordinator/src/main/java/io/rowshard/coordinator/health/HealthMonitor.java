@@ -60,7 +60,7 @@ public final class HealthMonitor {
             .toList();
     HealthPolicy.Decision decision =
         HealthPolicy.evaluateServers(
-            config,
+            config.applySettings(metadata.getSettings()),
             state,
             servers.stream()
                 .map(server -> observeServer(server, failedOwners.contains(server)))
@@ -133,7 +133,8 @@ public final class HealthMonitor {
       if (server.isResponsive() && server.contact.isEstablished()) {
         metadata.putServer(server.info.toBuilder().clearFailed());
       }
-    } else if (!config.evictionEnabled() && server.contact.liveness.isAtLeast(Liveness.FAILED)) {
+    } else if (!config.applySettings(metadata.getSettings()).evictionEnabled()
+        && server.contact.liveness.isAtLeast(Liveness.FAILED)) {
       metadata.putServer(server.info.toBuilder().setFailed(true));
     }
   }

@@ -88,7 +88,7 @@ final class HealthPolicy {
       CoordinatorConfig config, State previous, List<Observation> observations, long nowNanos) {
     this.config = config;
     this.nowNanos = nowNanos;
-    timeoutNanos = config.stallTimeoutNanos();
+    timeoutNanos = config.getEffectiveStallTimeoutNanos();
     // A return means cold processes and recoveries, or a silence that was no failure.
     boolean hasRecentReturn =
         observations.stream()

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Pings a suspected server, directly and through witnesses. */
 final class Prober {
@@ -29,9 +30,9 @@ final class Prober {
 
   private final EventLoop loop;
   private final Function<Address, RpcChannel> channelFactory;
-  private final long timeoutNanos;
+  private final LongSupplier timeoutNanos;
 
-  Prober(EventLoop loop, Function<Address, RpcChannel> channelFactory, long timeoutNanos) {
+  Prober(EventLoop loop, Function<Address, RpcChannel> channelFactory, LongSupplier timeoutNanos) {
     this.loop = loop;
     this.channelFactory = channelFactory;
     this.timeoutNanos = timeoutNanos;
@@ -48,14 +49,14 @@ final class Prober {
     ProbeRequest request =
         ProbeRequest.newBuilder()
             .setPeerAddress(server.getPeerAddress())
-            .setTimeoutMillis((int) NANOSECONDS.toMillis(timeoutNanos))
+            .setTimeoutMillis((int) NANOSECONDS.toMillis(timeoutNanos.getAsLong()))
             .build();
     for (Server witness : witnesses) {
       callOnce(
           witness.info,
           Methods.PROBE,
           request,
-          timeoutNanos * 3 / 2,
+          timeoutNanos.getAsLong() * 3 / 2,
           response ->
               probe.addEvidence(response.getReachable() ? Liveness.SILENT : Liveness.FAILED),
           failure -> probe.addEvidence(Liveness.UNREACHABLE));
@@ -67,7 +68,7 @@ final class Prober {
         server,
         Methods.PING,
         Empty.getDefaultInstance(),
-        timeoutNanos,
+        timeoutNanos.getAsLong(),
         response ->
             probe.addEvidence(
                 response.getIncarnation() == server.getIncarnation()

@@ -114,7 +114,7 @@ public final class Balancer {
     lastRoundNanos = nowNanos;
     nextRoundNanos = nowNanos + config.balanceIntervalNanos();
     metadata.getServers().forEach(Balancer::updateRangeCountLimit);
-    if (!config.balancingEnabled()) {
+    if (!config.applySettings(metadata.getSettings()).balancingEnabled()) {
       return;
     }
     mergePlanner.colocateNeighbors();
@@ -144,7 +144,7 @@ public final class Balancer {
    */
   public @Nullable String refillServers(List<Server> servers) {
     List<Server> targets = servers.stream().filter(Balancer::mayReceiveRanges).toList();
-    if (!config.balancingEnabled() || targets.isEmpty()) {
+    if (!config.applySettings(metadata.getSettings()).balancingEnabled() || targets.isEmpty()) {
       return null;
     }
     double meanCount =

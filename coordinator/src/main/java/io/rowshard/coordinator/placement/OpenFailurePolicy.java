@@ -110,7 +110,7 @@ public final class OpenFailurePolicy {
     long timeoutNanos =
         ExponentialBackoff.withMaxDoublings(config.openTimeoutNanos(), MAX_TIMEOUT_DOUBLINGS)
             .getDelayNanos(failures.moveCount);
-    if (config.evictionEnabled()
+    if (config.applySettings(metadata.getSettings()).evictionEnabled()
         && !(range.request instanceof Range.Move)
         && nowNanos - failures.firstFailureNanos >= timeoutNanos
         && isMoveAllowed(nowNanos)

@@ -118,6 +118,7 @@ public final class AdminService {
               .addAllExpiredCertificates(
                   CertificateReport.listExpiredCertificates(
                       config, network, metadata, loop.getWallClockMillis()))
+              .putAllSettings(metadata.getSettings().getTexts())
               .setClocks(expiryTime.getStatus());
       replicas.addToStatus(status);
       respond(responder, AdminResponse.newBuilder().setStatus(status));
@@ -244,6 +245,13 @@ public final class AdminService {
       }
       case CONFIRM_TIME -> {
         return new TimeConfirmation(metadata, clocks, expiryTime, request)::advanceCommand;
+      }
+      case CHANGE_SETTINGS -> {
+        metadata.applyOnce(
+            id,
+            () ->
+                SettingCommands.changeSettings(metadata, request.getChangeSettings(), baseVersion));
+        return COMPLETE;
       }
       case SPLIT_RANGE -> {
         return startSplit(request.getSplitRange());

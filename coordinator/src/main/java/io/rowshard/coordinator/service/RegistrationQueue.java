@@ -30,7 +30,7 @@ public final class RegistrationQueue {
     this.loop = loop;
     this.metadata = metadata;
     this.assigner = assigner;
-    deadlineNanos = config.stallTimeoutNanos();
+    deadlineNanos = config.applySettings(metadata.getSettings()).getEffectiveStallTimeoutNanos();
   }
 
   /** Runs {@code action} now or later, unless the same server sends another request before that. */

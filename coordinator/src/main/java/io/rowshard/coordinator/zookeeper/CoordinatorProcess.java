@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.protocol.config.ClusterSettings;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.NettyRuntime;
@@ -97,6 +98,10 @@ public final class CoordinatorProcess implements AutoCloseable {
   /** Returns whether this coordinator belongs to a quorum, as the active one or as a standby. */
   public boolean isReady() {
     return store.isInQuorum();
+  }
+
+  public ClusterSettings getClusterSettings() {
+    return coordinator.getClusterSettings();
   }
 
   public boolean isActive() {

@@ -1,5 +1,6 @@
 package io.rowshard.node.config;
 
+import io.rowshard.node.NodeLogProvider;
 import io.rowshard.server.ServerConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,8 @@ final class JavaOptions {
     options.add("-Dsun.net.inetaddr.ttl=1");
     options.add("-Djdk.nio.maxCachedBufferSize=1048576");
     options.add("-Dio.netty.leakDetection.level=disabled");
+    options.add("-Dslf4j.provider=" + NodeLogProvider.class.getName());
+    options.add("-Dslf4j.internal.verbosity=WARN");
     options.add("-Dorg.slf4j.simpleLogger.log.io.rowshard=" + values.get(Settings.LOG_LEVEL));
     options.addAll(extraOptions);
     return options;

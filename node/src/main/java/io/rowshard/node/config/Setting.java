@@ -1,5 +1,7 @@
 package io.rowshard.node.config;
 
+import io.rowshard.protocol.config.ClusterSetting;
+import io.rowshard.protocol.config.ValueType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,11 @@ public record Setting<T>(
     ValueType<T> type,
     @Nullable String defaultText,
     String description) {
+  Setting(
+      ClusterSetting<T> setting, @Nullable NodeRole role, String defaultText, String description) {
+    this(setting.name(), role, setting.type(), defaultText, description);
+  }
+
   public boolean appliesTo(NodeRole candidate) {
     return role == null || role == candidate;
   }

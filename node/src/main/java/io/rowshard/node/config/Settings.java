@@ -2,12 +2,14 @@ package io.rowshard.node.config;
 
 import static io.rowshard.node.config.NodeRole.COORDINATOR;
 import static io.rowshard.node.config.NodeRole.SERVER;
-import static io.rowshard.node.config.ValueType.SIZE_UNITS;
-import static io.rowshard.node.config.ValueType.TIME_UNITS;
-import static io.rowshard.node.config.ValueType.formatQuantity;
+import static io.rowshard.protocol.config.ValueType.SIZE_UNITS;
+import static io.rowshard.protocol.config.ValueType.TIME_UNITS;
+import static io.rowshard.protocol.config.ValueType.formatQuantity;
 
 import com.google.common.collect.ImmutableList;
 import io.rowshard.coordinator.CoordinatorConfig;
+import io.rowshard.protocol.config.ClusterSetting;
+import io.rowshard.protocol.config.ValueType;
 import io.rowshard.runtime.Address;
 import io.rowshard.server.ServerConfig;
 import java.nio.file.Path;
@@ -74,9 +76,8 @@ public final class Settings {
           "Sizes the heap and every buffer and cache. From 256MiB.");
   static final Setting<String> LOG_LEVEL =
       new Setting<>(
-          "log-level",
+          ClusterSetting.LOG_LEVEL,
           null,
-          ValueType.createChoice("error", "warn", "info", "debug"),
           "info",
           "One of error, warn, info and debug. The log goes to standard error.");
   static final Setting<List<String>> JAVA_OPTIONS =
@@ -145,16 +146,14 @@ public final class Settings {
           "The log growth within which every range is flushed. Smaller shortens failover and writes more runs. At most a ninth of the memory applies.");
   static final Setting<Long> SPLIT_SIZE =
       new Setting<>(
-          "split-size",
+          ClusterSetting.SPLIT_SIZE,
           SERVER,
-          ValueType.createSize("64KiB", "1TiB"),
           formatQuantity(SERVER_DEFAULTS.splitBytes(), SIZE_UNITS),
           "The least stored size at which a range splits. A hundredth of the mean stored size per server applies if that is larger.");
   static final Setting<Integer> SPLIT_RATE =
       new Setting<>(
-          "split-rate",
+          ClusterSetting.SPLIT_RATE,
           SERVER,
-          ValueType.createInteger("N", 1, Integer.MAX_VALUE),
           String.valueOf((int) SERVER_DEFAULTS.splitRowsPerSecond()),
           "The rows per second at which a range splits, if some key divides its load.");
 
@@ -167,30 +166,26 @@ public final class Settings {
           "Required. This coordinator's index in the list of coordinators, from 0.");
   static final Setting<Boolean> EVICTION =
       new Setting<>(
-          "eviction",
+          ClusterSetting.EVICTION,
           COORDINATOR,
-          ValueType.BOOLEAN,
           String.valueOf(COORDINATOR_DEFAULTS.evictionEnabled()),
           "Whether a dead, silent or slow server loses its ranges.");
   static final Setting<Boolean> BALANCING =
       new Setting<>(
-          "balancing",
+          ClusterSetting.BALANCING,
           COORDINATOR,
-          ValueType.BOOLEAN,
           String.valueOf(COORDINATOR_DEFAULTS.balancingEnabled()),
           "Whether ranges move to even out count, load and disk use.");
   static final Setting<Long> SILENCE_TIMEOUT =
       new Setting<>(
-          "silence-timeout",
+          ClusterSetting.SILENCE_TIMEOUT,
           COORDINATOR,
-          ValueType.createDuration("500ms", "1h"),
           formatQuantity(COORDINATOR_DEFAULTS.silenceTimeoutNanos(), TIME_UNITS),
           "How long a server may be silent before its ranges move. From 500ms.");
   static final Setting<Long> SLOW_TIMEOUT =
       new Setting<>(
-          "slow-timeout",
+          ClusterSetting.SLOW_TIMEOUT,
           COORDINATOR,
-          ValueType.createDuration("1s", "1h"),
           formatQuantity(COORDINATOR_DEFAULTS.slowTimeoutNanos(), TIME_UNITS),
           "How long a server may be slow before its ranges move. From 1s.");
 

@@ -106,7 +106,8 @@ public final class AuditLog {
         message.clearField(field);
       } else if (isMessage && !field.isRepeated()) {
         redactFields(message.getFieldBuilder(field));
-      } else if (isMessage || field.getType() == FieldDescriptor.Type.BYTES) {
+      } else if ((isMessage && !field.isMapField())
+          || field.getType() == FieldDescriptor.Type.BYTES) {
         message.clearField(field);
       }
     }

@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Merges small, idle neighbors that are open on this server. A merged range keeps no record of its
@@ -40,7 +41,7 @@ final class RangeMerger {
   /** Each merge costs every node a pass over its routes. */
   private static final int MAX_MERGES_PER_WINDOW = 2;
 
-  private final ServerConfig config;
+  private final Supplier<ServerConfig> config;
   private final EventLoop loop;
   private final StorageClock clock;
   private final RunFiles files;
@@ -49,7 +50,7 @@ final class RangeMerger {
   private final ServerMetrics metrics;
 
   RangeMerger(
-      ServerConfig config,
+      Supplier<ServerConfig> config,
       EventLoop loop,
       StorageClock clock,
       RunFiles files,
@@ -76,7 +77,7 @@ final class RangeMerger {
         range.getLoad().getReadsPerSecond() + range.getLoad().getRowsPerSecond();
     return (range.getRecord().getAutomaticStart() || range.getRecord().getAutomaticEnd())
         && store.getStoredBytes() <= MAX_SPLIT_SHARE * splitBytes
-        && requestsPerSecond <= MAX_SPLIT_SHARE * config.splitRowsPerSecond()
+        && requestsPerSecond <= MAX_SPLIT_SHARE * config.get().splitRowsPerSecond()
         && isIdle(range)
         && !store.hasUnreadableRuns()
         && !store.hasHashedKeys()
@@ -101,7 +102,7 @@ final class RangeMerger {
             range.getSessions().getExpiredFloorMillis());
     long timeToLiveMillis = range.getTable().getOptions().getTimeToLiveMillis();
     long idleMillis = clock.getTimeMillis() - lastWriteMillis;
-    return idleMillis >= config.mergeIdleMillis()
+    return idleMillis >= config.get().mergeIdleMillis()
         || (timeToLiveMillis > 0 && idleMillis >= timeToLiveMillis);
   }
 

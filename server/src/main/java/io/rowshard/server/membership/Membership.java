@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.config.ClusterSettings;
 import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
@@ -224,6 +225,7 @@ public final class Membership {
       if (!isCurrent()) {
         return;
       }
+      context.clusterSettings().set(new ClusterSettings(response.getSettingsMap()));
       mapReceiver.addCoordinatorPage(response.getMap());
       if (response.getLogClosed()) {
         handleLogClosed();

@@ -57,6 +57,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -643,6 +644,18 @@ public final class AsyncAdmin {
                     operation.fail(ErrorCode.INVALID_ARGUMENT, refusal);
                   }
                 }));
+  }
+
+  public CompletableFuture<Void> changeSettings(
+      Map<String, String> values, Set<String> unsetNames) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getChangeSettingsBuilder().putAllValues(values).addAllUnsetNames(unsetNames);
+    CommandAttempts attempts = new CommandAttempts();
+    return runCommand(
+        "changeSettings",
+        operation ->
+            fetchMapVersion(
+                operation, base -> sendCommand(operation, attempts.prepareRequest(request, base))));
   }
 
   public CompletableFuture<List<NodeMetrics>> getNodeMetrics() {

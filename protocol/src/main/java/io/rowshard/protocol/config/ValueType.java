@@ -1,4 +1,4 @@
-package io.rowshard.node.config;
+package io.rowshard.protocol.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -26,7 +26,7 @@ public record ValueType<T>(String label, Function<String, T> parser) {
   private static final Pattern QUANTITY = Pattern.compile("(\\d{1,18}) ?([A-Za-z]+)");
 
   /** Both tables are in descending order. */
-  static final ImmutableMap<String, Long> SIZE_UNITS =
+  public static final ImmutableMap<String, Long> SIZE_UNITS =
       ImmutableMap.of("TiB", 1L << 40, "GiB", 1L << 30, "MiB", 1L << 20, "KiB", 1L << 10, "B", 1L);
 
   public static final ImmutableMap<String, Long> TIME_UNITS =
@@ -42,19 +42,19 @@ public record ValueType<T>(String label, Function<String, T> parser) {
           "us",
           1_000L);
 
-  static final ValueType<String> TEXT = new ValueType<>("TEXT", text -> text);
-  static final ValueType<Path> DIRECTORY = new ValueType<>("DIR", Path::of);
-  static final ValueType<Integer> PORT = createInteger("PORT", 1, 65_535);
+  public static final ValueType<String> TEXT = new ValueType<>("TEXT", text -> text);
+  public static final ValueType<Path> DIRECTORY = new ValueType<>("DIR", Path::of);
+  public static final ValueType<Integer> PORT = createInteger("PORT", 1, 65_535);
   public static final ValueType<Boolean> BOOLEAN =
       new ValueType<>(
           "BOOLEAN", text -> requireOneOf(text, List.of("true", "false")).equals("true"));
-  static final ValueType<String> HOST = new ValueType<>("HOST", ValueType::parseHost);
-  static final ValueType<List<Address>> ADDRESSES =
+  public static final ValueType<String> HOST = new ValueType<>("HOST", ValueType::parseHost);
+  public static final ValueType<List<Address>> ADDRESSES =
       new ValueType<>("HOST:PORT,...", ValueType::parseAddresses);
-  static final ValueType<List<String>> WORDS =
+  public static final ValueType<List<String>> WORDS =
       new ValueType<>("WORDS", Splitter.onPattern("\\s+").omitEmptyStrings()::splitToList);
 
-  static ValueType<Integer> createInteger(String label, int min, int max) {
+  public static ValueType<Integer> createInteger(String label, int min, int max) {
     return new ValueType<>(
         label,
         text -> {
@@ -68,17 +68,17 @@ public record ValueType<T>(String label, Function<String, T> parser) {
         });
   }
 
-  static ValueType<String> createChoice(String... choices) {
+  public static ValueType<String> createChoice(String... choices) {
     return new ValueType<>("NAME", text -> requireOneOf(text, List.of(choices)));
   }
 
   /** Returns a type whose values are bytes. */
-  static ValueType<Long> createSize(String min, String max) {
+  public static ValueType<Long> createSize(String min, String max) {
     return createQuantity("SIZE", SIZE_UNITS, min, max);
   }
 
   /** Returns a type whose values are nanoseconds. */
-  static ValueType<Long> createDuration(String min, String max) {
+  public static ValueType<Long> createDuration(String min, String max) {
     return createQuantity("DURATION", TIME_UNITS, min, max);
   }
 
