@@ -17,3 +17,15 @@ Since a matching mutation has the same columns, the record no longer names them.
 
 "Duplicate" is a separate outcome that the session retains. Deriving it again on a retry would be wrong: the retry of a mutation that did take effect finds its
 own key.
+
+## Event times
+
+Keys made of a topic's offsets repeat after the topic is re-created. A new event with the same amount was then reported as a duplicate, and not billed.
+
+| Option | Verdict |
+|---|---|
+| Hash the event time into the fingerprint | A replay without an event time, and every key from before the change, would conflict. |
+| Compare it with the cell's timestamp | That is the later of the first use and the event time, so it usually is not the event time. |
+| Append it to the cell's name | Chosen. It costs 8 bytes for such a key and needs no flag, and the entry stays complete when it is copied. |
+
+Release 0.2.0 would take the longer name for another mutation, so it is written only after finalization. A purge hashes both halves separately, which keeps the comparison of either.

@@ -50,7 +50,9 @@ public final class Increment extends Mutation {
   /**
    * Like {@link #idempotencyKey(byte[])}, but a replay that is older than the retention fails with
    * {@link ErrorCode#KEY_EXPIRED} instead of taking effect again. The retention starts at the later
-   * of the first use and {@code eventTimeMillis}, which must be the same in every replay.
+   * of the first use and {@code eventTimeMillis}, which must be the same in every replay: if both
+   * uses of a key have an event time and they differ, the second fails with {@link
+   * ErrorCode#KEY_CONFLICT}.
    */
   public Increment idempotencyKey(byte[] key, long eventTimeMillis) {
     setIdempotencyKey(key, eventTimeMillis);

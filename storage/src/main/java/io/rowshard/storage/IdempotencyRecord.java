@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.TextFormat;
 import io.netty.buffer.ByteBufUtil;
+import io.rowshard.protocol.Feature;
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.client.CompoundResult;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
@@ -21,35 +23,57 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The version that is stored under one mutation's idempotency key. It has one cell, whose name is
- * the mutation's fingerprint and whose value is its result. Its retention starts at the cell's
- * timestamp. Reusable.
+ * the mutation's fingerprint and optional event time, and whose value is its result. Its retention
+ * starts at the cell's timestamp. It needs no other state, so a copy gives the same answers.
+ * Reusable.
  *
- * <p>Under a hashed key, the fingerprint is hashed together with the original key, and the value is
- * only whether a compound's condition held.
+ * <p>Under a hashed key, the fingerprint and the event time are each hashed together with the
+ * original key, and the value is only whether a compound's condition held.
  */
 final class IdempotencyRecord {
+  private static final int FINGERPRINT_BYTES = Long.BYTES;
+
   private final ByteBuilder bytes = new ByteBuilder();
-  private final Slice fingerprint = new Slice();
+  private final Slice name = new Slice();
   private final VersionCursor cell = new VersionCursor();
 
   /** Starts the entry for {@code mutation} in {@code record}, and appends its cell. */
-  void beginEntry(RedoRecord record, MutationView mutation, byte[] result, long nowMillis) {
+  void beginEntry(RedoRecord record, MutationView mutation, byte[] result, long nowMillis, FeatureGate features) {
     int flags = Version.HIDES_OLDER | Version.HAS_FINGERPRINT;
     record.beginEntry(Namespace.IDEMPOTENCY_KEY, mutation, flags, nowMillis);
     long eventTimeMillis = mutation.getEventTimeMillis();
     int cellFlags = eventTimeMillis > nowMillis ? Version.CELL_TIMESTAMP : 0;
+    Slice cellName = computeName(mutation, features.isEnabled(Feature.STORED_EVENT_TIMES));
     record
-        .beginCell(cellFlags, eventTimeMillis, computeFingerprint(mutation), result.length)
+        .beginCell(cellFlags, eventTimeMillis, cellName, result.length)
         .append(result, 0, result.length);
   }
 
   /** Returns the result of {@code mutation}, whose key already has {@code storedVersion}. */
   Result answerRepetition(MutationView mutation, Slice storedVersion) {
-    if (cell.wrap(storedVersion).next()
-        && cell.getName().compare(computeFingerprint(mutation)) == 0) {
-      return new Result.Applied(cell.getValue().toByteArray(), true);
+    if (!cell.wrap(storedVersion).next()) {
+      return createConflict(mutation);
     }
-    return createConflict(mutation);
+    Result conflict = findConflict(mutation, cell.getName(), computeName(mutation, /* includesEventTime= */ true));
+    return conflict != null ? conflict : new Result.Applied(cell.getValue().toByteArray(), true);
+  }
+
+  /** Compares the event times only if both names have one. */
+  private static @Nullable Result findConflict(MutationView mutation, Slice storedName, Slice newName) {
+    int length = Math.min(storedName.getLength(), newName.getLength());
+    int mismatchIndex =
+        Arrays.mismatch(
+            storedName.getArray(), storedName.getOffset(), storedName.getOffset() + length,
+            newName.getArray(), newName.getOffset(), newName.getOffset() + length);
+    if (mismatchIndex < 0) {
+      return null;
+    }
+    return mismatchIndex < FINGERPRINT_BYTES
+        ? createConflict(mutation)
+        : new Result.Rejected(
+            WriteOutcome.KEY_CONFLICT,
+            "%s was already used in this row with another event time than eventTimeMillis %d; a replay must keep its event time, and a new event needs a new key"
+                .formatted(describeKey(mutation), mutation.getEventTimeMillis()));
   }
 
   /** Returns the hashed form of {@code version}, or of its first fragment. Thread-safe. */
@@ -63,36 +87,50 @@ final class IdempotencyRecord {
         Version.HIDES_OLDER
             | Version.HAS_CELL_FLAGS
             | (Version.getFlags(version) & Version.HAS_FINGERPRINT);
+    // A key without a fingerprint has a column's name, which is never compared.
+    Slice hashedName =
+        Version.hasFlag(version, Version.HAS_FINGERPRINT)
+            ? hashName(key, cell.getName())
+            : Slice.of(new byte[FINGERPRINT_BYTES]);
     ByteBuilder hashedVersion = new ByteBuilder();
     Version.appendHeader(hashedVersion, flags, Version.getTimestampMillis(version));
     return hashedVersion
-        .appendShort(Version.CELL_TIMESTAMP | Long.BYTES)
+        .appendShort(Version.CELL_TIMESTAMP | hashedName.getLength())
         .appendInt(1)
         .appendLong(cell.getTimestampMillis())
-        .append(hashFingerprint(key, cell.getName()))
+        .append(hashedName)
         .appendByte(isApplied ? 1 : 0)
         .toByteArray();
   }
 
-  /** Without {@code key}, the result cannot be tested against guessed operands. */
-  private static Slice hashFingerprint(Slice key, Slice fingerprint) {
-    return Slice.of(
-        Arrays.copyOf(
-            Hashing.sha256()
-                .newHasher()
-                .putBytes(key.toByteArray())
-                .putBytes(fingerprint.toByteArray())
-                .hash()
-                .asBytes(),
-            Long.BYTES));
+  /**
+   * Hashes the fingerprint and the event time separately. Without {@code key}, the result cannot be
+   * tested against guessed operands.
+   */
+  private static Slice hashName(Slice key, Slice cellName) {
+    byte[] hashedName = new byte[cellName.getLength()];
+    for (int offset = 0; offset < hashedName.length; offset += Long.BYTES) {
+      Hashing.sha256()
+          .newHasher()
+          .putBytes(key.toByteArray())
+          .putBytes(cellName.getArray(), cellName.getOffset() + offset, Long.BYTES)
+          .hash()
+          .writeBytesTo(hashedName, offset, Long.BYTES);
+    }
+    return Slice.of(hashedName);
   }
 
   /** As {@link #answerRepetition}, for the hashed form of {@code key}. The result has no cells. */
   Result answerHashedRepetition(MutationView mutation, Slice key, Slice hashedVersion) {
-    if (!cell.wrap(hashedVersion).next()
-        || (Version.hasFlag(hashedVersion, Version.HAS_FINGERPRINT)
-            && cell.getName().compare(hashFingerprint(key, computeFingerprint(mutation))) != 0)) {
+    if (!cell.wrap(hashedVersion).next()) {
       return createConflict(mutation);
+    }
+    Result conflict =
+        Version.hasFlag(hashedVersion, Version.HAS_FINGERPRINT)
+            ? findConflict(mutation, cell.getName(), hashName(key, computeName(mutation, /* includesEventTime= */ true)))
+            : null;
+    if (conflict != null) {
+      return conflict;
     }
     boolean isApplied = cell.getValue().compare(new byte[] {1}) == 0;
     return new Result.Applied(
@@ -145,13 +183,18 @@ final class IdempotencyRecord {
   }
 
   /**
-   * Hashes the type and the cells, which are sorted by column. The input states the length of the
-   * cells, so a field can follow them without changing the fingerprints of mutations that lack it.
+   * Returns the name of the key's cell. Its fingerprint hashes the type and the cells, which are
+   * sorted by column. The input states the length of the cells, so a field can follow them without
+   * changing the fingerprints of mutations that lack it.
    */
-  private Slice computeFingerprint(MutationView mutation) {
+  private Slice computeName(MutationView mutation, boolean includesEventTime) {
     bytes.clear().appendByte(mutation.getType().getId()).appendInt(mutation.getCellsLength());
     bytes.append(mutation.getBuffer(), mutation.getCellsOffset(), mutation.getCellsLength());
-    long hash = bytes.slice(0, fingerprint).computeHash();
-    return bytes.clear().appendLong(hash).slice(0, fingerprint);
+    long fingerprint = bytes.slice(0, name).computeHash();
+    bytes.clear().appendLong(fingerprint);
+    if (includesEventTime && mutation.getEventTimeMillis() != MutationView.NO_TIMESTAMP) {
+      bytes.appendLong(mutation.getEventTimeMillis());
+    }
+    return bytes.slice(0, name);
   }
 }

@@ -51,6 +51,9 @@ final class ReferenceStore {
     if (earlier != null && earlier.timestampMillis >= keyCutoffMillis) {
       return earlier.mutation.type() == mutation.type()
               && earlier.mutation.encodeBody().equals(mutation.encodeBody())
+              && (earlier.mutation.eventTimeMillis() == mutation.eventTimeMillis()
+                  || earlier.mutation.eventTimeMillis() == MutationView.NO_TIMESTAMP
+                  || mutation.eventTimeMillis() == MutationView.NO_TIMESTAMP)
           ? Optional.of(DUPLICATE_PREFIX + earlier.values)
           : Optional.empty();
     }
