@@ -21,7 +21,9 @@ public enum ErrorCode {
    * overflow.
    */
   INVALID_ARGUMENT,
-  /** A different mutation of the row, or one with another event time, has used the idempotency key. */
+  /**
+   * A different mutation of the row, or one with another event time, has used the idempotency key.
+   */
   KEY_CONFLICT,
   /**
    * The event time precedes the table's retention for keys or an accepted loss of data, so a replay

@@ -38,7 +38,12 @@ final class IdempotencyRecord {
   private final VersionCursor cell = new VersionCursor();
 
   /** Starts the entry for {@code mutation} in {@code record}, and appends its cell. */
-  void beginEntry(RedoRecord record, MutationView mutation, byte[] result, long nowMillis, FeatureGate features) {
+  void beginEntry(
+      RedoRecord record,
+      MutationView mutation,
+      byte[] result,
+      long nowMillis,
+      FeatureGate features) {
     int flags = Version.HIDES_OLDER | Version.HAS_FINGERPRINT;
     record.beginEntry(Namespace.IDEMPOTENCY_KEY, mutation, flags, nowMillis);
     long eventTimeMillis = mutation.getEventTimeMillis();
@@ -54,17 +59,24 @@ final class IdempotencyRecord {
     if (!cell.wrap(storedVersion).next()) {
       return createConflict(mutation);
     }
-    Result conflict = findConflict(mutation, cell.getName(), computeName(mutation, /* includesEventTime= */ true));
+    Result conflict =
+        findConflict(
+            mutation, cell.getName(), computeName(mutation, /* includesEventTime= */ true));
     return conflict != null ? conflict : new Result.Applied(cell.getValue().toByteArray(), true);
   }
 
   /** Compares the event times only if both names have one. */
-  private static @Nullable Result findConflict(MutationView mutation, Slice storedName, Slice newName) {
+  private static @Nullable Result findConflict(
+      MutationView mutation, Slice storedName, Slice newName) {
     int length = Math.min(storedName.getLength(), newName.getLength());
     int mismatchIndex =
         Arrays.mismatch(
-            storedName.getArray(), storedName.getOffset(), storedName.getOffset() + length,
-            newName.getArray(), newName.getOffset(), newName.getOffset() + length);
+            storedName.getArray(),
+            storedName.getOffset(),
+            storedName.getOffset() + length,
+            newName.getArray(),
+            newName.getOffset(),
+            newName.getOffset() + length);
     if (mismatchIndex < 0) {
       return null;
     }
@@ -127,7 +139,10 @@ final class IdempotencyRecord {
     }
     Result conflict =
         Version.hasFlag(hashedVersion, Version.HAS_FINGERPRINT)
-            ? findConflict(mutation, cell.getName(), hashName(key, computeName(mutation, /* includesEventTime= */ true)))
+            ? findConflict(
+                mutation,
+                cell.getName(),
+                hashName(key, computeName(mutation, /* includesEventTime= */ true)))
             : null;
     if (conflict != null) {
       return conflict;

@@ -42,8 +42,8 @@ class StoredEventTimeTest {
   }
 
   private void useKeys() {
-      fixture.apply(createUse("timed", EVENT_MILLIS));
-      fixture.apply(createUse("untimed", MutationView.NO_TIMESTAMP));
+    fixture.apply(createUse("timed", EVENT_MILLIS));
+    fixture.apply(createUse("untimed", MutationView.NO_TIMESTAMP));
   }
 
   private void purgeDeletedRow() {
@@ -54,13 +54,13 @@ class StoredEventTimeTest {
   }
 
   private void assertEventTimesAreCompared() {
-      assertIsDuplicate(createUse("timed", EVENT_MILLIS));
-      assertIsDuplicate(createUse("timed", MutationView.NO_TIMESTAMP));
-      assertIsDuplicate(createUse("untimed", EVENT_MILLIS));
-      assertConflicts(createUse("timed", EVENT_MILLIS + 1), "another event time");
-      assertConflicts(createUse("timed", EVENT_MILLIS - 1), "another event time");
-      assertConflicts(
-          increment("row", "cents", 8).withIdempotencyKey("timed", EVENT_MILLIS), "operands");
+    assertIsDuplicate(createUse("timed", EVENT_MILLIS));
+    assertIsDuplicate(createUse("timed", MutationView.NO_TIMESTAMP));
+    assertIsDuplicate(createUse("untimed", EVENT_MILLIS));
+    assertConflicts(createUse("timed", EVENT_MILLIS + 1), "another event time");
+    assertConflicts(createUse("timed", EVENT_MILLIS - 1), "another event time");
+    assertConflicts(
+        increment("row", "cents", 8).withIdempotencyKey("timed", EVENT_MILLIS), "operands");
   }
 
   private void assertIsDuplicate(TestMutation mutation) {

@@ -257,11 +257,14 @@ public final class TableCommand {
     }
   }
 
-  @Command(name = "grant", description = "Lets a client certificate read or write a table.")
+  @Command(
+      name = "grant",
+      description =
+          "Lets a client certificate read or write a table. Increments and appends need write, and also read or update.")
   void grantPermissions(
       @Parameters(paramLabel = "TABLE") String table,
       @Parameters(paramLabel = "IDENTITY") String identity,
-      @Parameters(paramLabel = "read|write", arity = "1..*", split = ",")
+      @Parameters(paramLabel = "read|write|update", arity = "1..*", split = ",")
           Set<Permission> permissions,
       @Mixin AdminOptions options) {
     options.apply(
@@ -275,7 +278,7 @@ public final class TableCommand {
   void revokePermissions(
       @Parameters(paramLabel = "TABLE") String table,
       @Parameters(paramLabel = "IDENTITY") String identity,
-      @Parameters(paramLabel = "read|write", arity = "1..*", split = ",")
+      @Parameters(paramLabel = "read|write|update", arity = "1..*", split = ",")
           Set<Permission> permissions,
       @Mixin AdminOptions options) {
     options.apply(
