@@ -74,7 +74,9 @@ final class RowWriterTest {
                 var saved = own.write(createIncrement("a"));
                 List<Mutation> failures =
                     IntStream.range(0, index % 3).mapToObj(i -> createFailingWrite()).toList();
-                failures.forEach(own::write);
+                for (Mutation failure : failures) {
+                  var unused = own.write(failure);
+                }
 
                 assertThat(listFailedMutations(own::flush)).isEqualTo(failures);
                 assertThat(saved).isCompleted();
