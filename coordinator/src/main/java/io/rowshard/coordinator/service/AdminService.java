@@ -374,9 +374,7 @@ public final class AdminService {
               backups.listRanges(snapshotId, command.getListRanges().getAfterRangeId()));
       case BEGIN_IMPORT ->
           backups.beginImport(
-              command.getBeginImport(),
-              command.getAllowFutureSnapshot(),
-              clocks.findPreciseLatestMillis());
+              command.getBeginImport(), command.getAllowFutureSnapshot(), findRestoreTimeMillis());
       case IMPORT_RANGE -> backups.importRange(snapshotId, command.getImportRange());
       case FINISH_IMPORT ->
           backups
