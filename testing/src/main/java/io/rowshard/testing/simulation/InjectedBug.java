@@ -290,7 +290,10 @@ enum InjectedBug {
               "getMissingFileIdsList",
               "$_ = java.util.Collections.emptyList();");
       case NEW_REDO_BEFORE_FINALIZATION ->
-          replaceUses("storage.RedoRecord", "clear", "appendByte", "$_ = $proceed(4);");
+          replaceBody(
+              "storage.MutationEvaluator",
+              "startRecord",
+              "{ record.clear($1); record.setCellTime($3); }");
       case NEW_IDENTITY_BEFORE_FINALIZATION ->
           replaceUses("coordinator.service.WatchService", "sendResponse", "getNumber", "$_ = 2;");
       case NEW_METADATA_BEFORE_FINALIZATION ->
