@@ -14,7 +14,7 @@ After a correction, they stay until the wrong time.
 
 **Open.**
 - Beyond that eighth, and in a range that may merge, sessions expire by the cluster time as before. An error of up to 15 minutes is trusted, so it can block writes for that long.
-- A range's timestamps never decrease, because the expiry of runs relies on their order. They stay at the wrong time, so a later put with the current time as its timestamp has no effect on such a cell.
-  `timestampsFollowTheCorrectionOfARestartWithAllClocksAhead` is expected to fail.
+
+Timestamps also stayed at the wrong time. They now [follow the correction](cell-timestamps.md#after-a-correction-of-the-clocks).
 
 **Tests.** `ClockStepScenarioTest.rangeAcceptsWritesAfterARestartWithAllClocksAheadIsCorrected` and `nextOwnerAcceptsWritesAndNoDelayedCopyAfterTheCorrection`.

@@ -97,7 +97,6 @@ final class RestoreBeforeSnapshotTimeScenarioTest {
   private long restoreIntoSlowCluster(Path directory, boolean allowsFutureSnapshot)
       throws IOException {
     BackupLocation location = createLocation(directory);
-    BackupRepository repository = BackupRepository.open(location);
     TableOptions options = new TableOptions(LIFETIME.multipliedBy(10), LIFETIME);
     scenario.simulation.await(
         scenario.getAdmin().createTable(TABLE, List.of(toBytes("m")), options));
