@@ -17,7 +17,7 @@ final class InterleavedStore {
   }
 
   final Map<String, byte[]> files = new TreeMap<>();
-  private final List<Process> processes = new ArrayList<>();
+  private final List<CommandThread> threads = new ArrayList<>();
   private final Semaphore stepEnded = new Semaphore(0);
 
   /** Runs a command without interleaving. */
@@ -27,43 +27,43 @@ final class InterleavedStore {
   }
 
   void addCommand(Command command) {
-    Process process = new Process();
-    processes.add(process);
-    new Thread(() -> process.run(command)).start();
+    CommandThread thread = new CommandThread();
+    threads.add(thread);
+    new Thread(() -> thread.run(command)).start();
     stepEnded.acquireUninterruptibly();
   }
 
   /** Runs all commands to their end. Some pause for long, and some are killed. */
   void runCommands(Random random, Runnable invariant) {
     try {
-      while (!processes.isEmpty()) {
-        Process process = processes.get(random.nextInt(processes.size()));
-        process.isKilled = random.nextInt(40) == 0;
+      while (!threads.isEmpty()) {
+        CommandThread thread = threads.get(random.nextInt(threads.size()));
+        thread.isKilled = random.nextInt(40) == 0;
         for (int count = 1 + random.nextInt(1 << random.nextInt(7));
-            count > 0 && !process.hasEnded;
+            count > 0 && !thread.hasEnded;
             count--) {
-          runStep(process);
+          runStep(thread);
           invariant.run();
         }
-        processes.removeIf(each -> each.hasEnded);
+        threads.removeIf(each -> each.hasEnded);
       }
     } finally {
-      for (Process process : processes) {
-        process.isKilled = true;
-        process.permit.release();
+      for (CommandThread thread : threads) {
+        thread.isKilled = true;
+        thread.permit.release();
       }
     }
   }
 
-  private void runStep(Process process) {
-    process.permit.release();
+  private void runStep(CommandThread thread) {
+    thread.permit.release();
     stepEnded.acquireUninterruptibly();
-    if (process.failure != null) {
-      throw new AssertionError(process.failure);
+    if (thread.failure != null) {
+      throw new AssertionError(thread.failure);
     }
   }
 
-  private final class Process {
+  private final class CommandThread {
     final Semaphore permit = new Semaphore(0);
     boolean isKilled;
     boolean hasEnded;
@@ -75,7 +75,7 @@ final class InterleavedStore {
         awaitStep();
         command.run(new BackupRepository(new Store(call, this::awaitStep), call), call);
       } catch (CancellationException e) {
-        // The process was killed.
+        // The command was killed.
       } catch (IOException | RuntimeException | AssertionError e) {
         failure = e;
       }
