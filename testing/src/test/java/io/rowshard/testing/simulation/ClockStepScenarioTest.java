@@ -8,6 +8,7 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Wall clocks that are ahead of the time that monotonic clocks have measured. */
 @ForEachSeed
@@ -221,7 +223,7 @@ final class ClockStepScenarioTest {
   @Test
   @ExpectedToFail(
       value = "The next owner cannot distinguish the stored deadline from that of a long timeout",
-      withExceptions = AssertionError.class)
+      withExceptions = MultipleFailuresError.class)
   void nextOwnerPurgesAfterASmallCorrection() {
     assertPurgeFinishesAfterCorrection(Duration.ofHours(1), /* restartsNodes= */ true);
   }
@@ -249,6 +251,7 @@ final class ClockStepScenarioTest {
     CompletableFuture<?> purge = scenario.getAdmin().finishPurge(TABLE, progress -> {});
     simulation.runFor(Duration.ofMinutes(1));
 
+    assertSoftly(softly -> softly.assertThat(purge).isDone());
     assertThat(purge).isCompleted();
     simulation.await(scenario.deliverRequest(requests.get(0)));
     assertThat(scenario.readRow().getLong("count")).isEqualTo(8);
