@@ -58,6 +58,20 @@ The first guess was that the holders' schedulers suffice as pacing. They react o
 just above that target. One transfer per server is as fast on this disk, and became the default. The run with four came from an earlier series, during which a build
 also ran. A distant bucket needs more transfers, hence the option.
 
+## Backups across cluster versions
+
+Cluster version 2 changes what runs mean without changing their layout: an idempotency key's cell name also holds its event time. Release 0.2.0 restored such a backup, and then
+answered each replay with `KEY_CONFLICT`. A cluster that is not finalized would do the same after a rollback.
+
+| Option | Verdict |
+|---|---|
+| A new version in the manifest's trailer | The command writes the manifest, so `backup create` of 0.2.0 against a finalized cluster would still write version 1. It would also keep that release's commands from restoring into a finalized cluster. |
+| A new run format | The restore would succeed, and the ranges would then never open. |
+| A check of each new field at the import | It misses what is inside the runs. |
+| The cluster version in the snapshot's `TableInfo` | Chosen. Every release copies that record to the manifest and sends it with the restore's first command, and 0.2.0 refuses a request with an unknown field below 1000. |
+
+The coordinator records the version when the snapshot completes, so a snapshot from before the finalization stays usable by 0.2.0.
+
 ## Not measured
 
 A real network, and more than a few gigabytes. The command holds an entry for each part and lists the location twice, and `verify` reads everything on one machine.

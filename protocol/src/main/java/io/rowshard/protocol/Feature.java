@@ -25,6 +25,8 @@ public enum Feature {
   DIRECTORY_OWNER(ClusterVersion.V2),
   /** A restored table has a minimum timestamp, and its origin can be declared. */
   RESTORE_ORIGIN_RULES(ClusterVersion.V2),
+  /** A snapshot records its cluster version, below which no cluster restores its backup. */
+  SNAPSHOT_VERSIONS(ClusterVersion.V2),
   /** Settings in the metadata override those of the nodes. */
   CLUSTER_SETTINGS(ClusterVersion.V2);
 

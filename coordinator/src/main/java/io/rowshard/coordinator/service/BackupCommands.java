@@ -100,6 +100,7 @@ final class BackupCommands {
       requireValid(
           names.add(table.getName()) && table.getExpiryPausesCount() > 0 && !table.getDropped(),
           "table '" + table.getName() + "' is a duplicate or is not from a snapshot");
+      checkSnapshotVersion(table);
       if (!allowsFutureSnapshot) {
         snapshots.checkSnapshotTime(table, timeMillis); // Before any file is copied.
       }
@@ -116,6 +117,17 @@ final class BackupCommands {
               .setCreationToken(token)
               .setSnapshot(
                   SnapshotMembership.newBuilder().setSnapshotName(command.getSnapshotName())));
+    }
+  }
+
+  /** The previous release, to which the cluster may roll back, would misread newer formats. */
+  private void checkSnapshotVersion(TableInfo table) throws RpcException {
+    int clusterVersion = metadata.getClusterVersion().getNumber();
+    if (table.getSnapshotClusterVersion() > clusterVersion) {
+      throw new RpcException(
+          Code.UNSUPPORTED,
+          "the snapshot of table '%s' was taken at cluster version %d, but this cluster has version %d; upgrade all nodes, then run 'rowshard upgrade finalize'"
+              .formatted(table.getName(), table.getSnapshotClusterVersion(), clusterVersion));
     }
   }
 

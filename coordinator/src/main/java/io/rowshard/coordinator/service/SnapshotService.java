@@ -12,6 +12,7 @@ import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.RangeHeap;
@@ -272,8 +273,13 @@ public final class SnapshotService {
     }
   }
 
+  /** Records the cluster version only now, because a finalization may precede the last capture. */
   private void completeTable(Table table) {
     TableRecord.Builder record = table.record.toBuilder();
+    ClusterVersion version = metadata.getClusterVersion();
+    if (version.isEnabled(Feature.SNAPSHOT_VERSIONS)) {
+      record.getTableBuilder().setSnapshotClusterVersion(version.getNumber());
+    }
     record.getSnapshotBuilder().setComplete(true);
     metadata.putTable(record);
   }
@@ -374,7 +380,10 @@ public final class SnapshotService {
   }
 
   Table copyTable(Table source, String name, long token, long timeMillis) {
-    TableInfo.Builder info = TableOrigins.renameTable(source.getInfo(), name).clearSnapshotId();
+    TableInfo.Builder info =
+        TableOrigins.renameTable(source.getInfo(), name)
+            .clearSnapshotId()
+            .clearSnapshotClusterVersion();
     ExpiryPause.Builder pause = info.getExpiryPausesBuilder(info.getExpiryPausesCount() - 1);
     pause
         .setEndMillis(Math.max(timeMillis, metadata.getExpiryTimeMillis()))

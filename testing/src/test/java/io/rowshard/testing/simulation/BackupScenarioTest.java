@@ -23,6 +23,7 @@ import io.rowshard.client.Row;
 import io.rowshard.client.SnapshotDescription;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Manifests;
@@ -103,6 +104,50 @@ class BackupScenarioTest {
           .isEqualTo(serverCount == 3);
       verifyTable(TABLE);
     }
+  }
+
+  @Test
+  void snapshotFromAfterFinalizationIsRestoredOnlyInAFinalizedCluster() throws IOException {
+    createSource(3, 2);
+    awaitJob(createBackupJob("first"));
+    scenario = new Scenario(random.nextLong(), ClusterVersion.V1);
+
+    assertThatThrownBy(() -> awaitJob(createRestoreJob("first", "")))
+        .hasMessageContaining("was taken at cluster version 2")
+        .hasMessageContaining("upgrade finalize");
+    assertThat(scenario.simulation.await(scenario.getAdmin().listSnapshots())).isEmpty();
+    scenario.finalizeUpgrade();
+    awaitJob(createRestoreJob("first", ""));
+    verifyTable(TABLE);
+  }
+
+  @Test
+  void snapshotFromBeforeFinalizationIsRestoredInAnyCluster() throws IOException {
+    scenario = new Scenario(random.nextLong(), ClusterVersion.V1);
+    fillSource(2);
+    createSnapshot("first");
+    scenario.finalizeUpgrade();
+    awaitJob(createBackupJob("first"));
+    scenario = new Scenario(random.nextLong(), ClusterVersion.V1);
+
+    awaitJob(createRestoreJob("first", ""));
+
+    verifyTable(TABLE);
+  }
+
+  @Test
+  void snapshotOfALaterClusterVersionIsRefused() throws IOException {
+    createSource(3, 1);
+    awaitJob(createBackupJob("first"));
+    BackupManifest.Builder manifest = openRepository().readManifest("first").toBuilder();
+    manifest
+        .getTablesBuilder(0)
+        .setName("later")
+        .setSnapshotClusterVersion(ClusterVersion.LATEST.getNumber() + 1);
+    RestoreJob job =
+        new RestoreJob(connect(scenario.observerProcess), getLocation(), manifest.build());
+
+    assertThatThrownBy(() -> awaitJob(job)).hasMessageContaining("was taken at cluster version");
   }
 
   @Test
@@ -539,6 +584,15 @@ class BackupScenarioTest {
 
   private void createSource(int serverCount, int rangeCount) {
     startCluster(serverCount);
+    fillSource(rangeCount);
+    if (serverCount > Limits.SHARD_COUNT) {
+      scenario.simulation.runUntil(
+          () -> !scenario.cluster.getMetadata().listCodedFiles().isEmpty());
+    }
+    createSnapshot("first");
+  }
+
+  private void fillSource(int rangeCount) {
     List<byte[]> splitKeys =
         IntStream.range(1, rangeCount)
             .mapToObj(index -> getRowKey(index * ROW_COUNT / rangeCount))
@@ -550,11 +604,6 @@ class BackupScenarioTest {
       scenario.save(createEvent(TABLE, index));
     }
     scenario.simulation.await(scenario.getAdmin().flushTable(TABLE));
-    if (serverCount > Limits.SHARD_COUNT) {
-      scenario.simulation.runUntil(
-          () -> !scenario.cluster.getMetadata().listCodedFiles().isEmpty());
-    }
-    createSnapshot("first");
   }
 
   private void createSnapshot(String name) {
