@@ -48,6 +48,9 @@ task, continuation and frame of the old objects. An error cannot always be attri
 - Two limits are the JDK's. A class whose initializer runs out of memory stays unusable; a restart therefore waits until 256 KiB can be
   allocated. A `CompletableFuture` stage that fails in a full heap may never complete; `flush`, `close` and the futures of writes
   avoid this, but an application's own stages and multi-step administrative calls do not.
+- A heap that filled during the first connection failed the initializer of `Methods` in 3 of 12 runs, which disabled the client. About 280 initializers ran after `connect` had returned.
+  `ClassInitializer` now runs the expensive ones in `connect`, and about 50 small ones remain. Of 30 runs that filled the heap within the first 150 writes, two still hit one of those, and `close` threw their failures.
+  A list of all class names would depend on the JDK, the transport and TLS, and a warm-up exchange would need a listening socket. Neither was built.
 
 Against three real servers, with a heap of 48 MiB and about 3,000 increments/s:
 

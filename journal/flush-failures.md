@@ -54,6 +54,10 @@ A `FailureStore` holds groups of failures, each from one batch of one owner. `Fa
 A store lists 64 MiB for first reports, and 64 MiB for second ones. With a single bound, threads that write but never flush would fill it for good. Beyond it, failures are only counted, and groups without a list are merged.
 A failure is charged 448 bytes beyond its data, an estimate of its objects. Without a listener, a report with a short list stays in every flush until it is dismissed.
 
+A bound per store did not bound the client. It references every store with a failure, so 300,000 writers that each lost a row of 1 KB and were never flushed or closed retained 609 MiB.
+`StoreRegistry` now finds the writers that the garbage collector has cleared, keeps the lists of their oldest 64 MiB, and reduces the rest to one count for `close`. One bound for all writers was rejected,
+because a writer that ignores its failures would shorten the lists of the others. Moving every cleared writer's failures at once was rejected too, because `client.dismissFailures` can still arrive for them.
+
 The costs: a program that only reads futures retains up to 64 MiB instead of 1,000 failures, and a flush scans its store's retained groups. The code is not smaller: the writer's API, its own wait and the bounds
 outweigh the deleted guesses.
 

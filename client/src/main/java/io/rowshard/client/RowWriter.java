@@ -4,6 +4,7 @@ import io.rowshard.client.internal.FailureLog;
 import io.rowshard.client.internal.FailureOwner;
 import io.rowshard.client.internal.Flush;
 import io.rowshard.client.internal.write.PendingWrite;
+import java.lang.ref.Reference;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,9 +30,9 @@ public final class RowWriter implements AutoCloseable {
   private final BlockingWrites writes;
   private final FailureOwner owner;
 
-  RowWriter(BlockingWrites writes, FailureOwner owner) {
+  RowWriter(BlockingWrites writes, FailureLog failureLog) {
     this.writes = writes;
-    this.owner = owner;
+    owner = failureLog.createWriterOwner(this);
   }
 
   /**
@@ -61,7 +62,7 @@ public final class RowWriter implements AutoCloseable {
    * @throws FlushException for the failures of earlier writes that this writer still retains
    */
   public void flush() {
-    writes.flush(owner, Flush.Kind.BLOCKING);
+    flushAndWait(Flush.Kind.BLOCKING);
   }
 
   /**
@@ -72,7 +73,11 @@ public final class RowWriter implements AutoCloseable {
    * <p>This releases no failure. After handling the exception, pass it to {@link #dismissFailures}.
    */
   public CompletableFuture<Void> flushAsync() {
-    return writes.flushAsync(owner);
+    try {
+      return writes.flushAsync(owner);
+    } finally {
+      Reference.reachabilityFence(this);
+    }
   }
 
   /**
@@ -94,6 +99,14 @@ public final class RowWriter implements AutoCloseable {
   @Override
   public void close() {
     owner.close();
-    writes.flush(owner, Flush.Kind.CLOSE);
+    flushAndWait(Flush.Kind.CLOSE);
+  }
+
+  private void flushAndWait(Flush.Kind kind) {
+    try {
+      writes.flush(owner, kind);
+    } finally {
+      Reference.reachabilityFence(this); // The client may release an unreachable writer's failures.
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.rowshard.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.rowshard.client.internal.CallbackDispatcher;
+import io.rowshard.client.internal.ClassInitializer;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.client.internal.FailureOwner;
@@ -64,9 +65,11 @@ public final class RowshardClient implements AutoCloseable {
     Network network = new SupervisedNetwork(loop, thread.runtime.createNetwork(credentials));
     core =
         thread.runtime.call(
-            () ->
-                new ClientCore(
-                    config, ClientTuning.defaults(), thread.loop, network, thread.dispatcher));
+            () -> {
+              ClassInitializer.initializeClasses();
+              return new ClientCore(
+                  config, ClientTuning.defaults(), thread.loop, network, thread.dispatcher);
+            });
     restartListener = core::restart;
     writes = new BlockingWrites(core, dispatcher, config.getDeliveryTimeout());
     admin = new BlockingAdmin(core.getAdmin());
@@ -101,7 +104,7 @@ public final class RowshardClient implements AutoCloseable {
    * Returns a new writer, which owns the failures of its writes. It is cheap, and opens nothing.
    */
   public RowWriter createWriter() {
-    return new RowWriter(writes, core.getFailureLog().createWriterOwner());
+    return new RowWriter(writes, core.getFailureLog());
   }
 
   /**

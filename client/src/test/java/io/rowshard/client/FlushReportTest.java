@@ -305,8 +305,8 @@ final class FlushReportTest {
   void flushOfAWriterDoesNotWaitForTheSlowRangeOfAnother() {
     test.warmUp(client);
     test.getServer(0).replyDelay = ofSeconds(2);
-    FailureOwner slow = client.getFailureLog().createWriterOwner();
-    FailureOwner fast = client.getFailureLog().createWriterOwner();
+    FailureOwner slow = client.getFailureLog().createWriterOwner(this);
+    FailureOwner fast = client.getFailureLog().createWriterOwner(this);
     var slowWrite = writeRow(slow, createIncrement("a"));
     var fastWrite = writeRow(fast, createIncrement("b"));
     var slowFlush = client.flush(slow);
@@ -324,7 +324,7 @@ final class FlushReportTest {
   void flushOfAWriterWaitsForTheRepetitionThatItDuplicates() {
     Mutation copy = test.awaitFailure(client.write(createIncrement("a"))).getMutation();
     test.getServer(0).replyDelay = ofSeconds(2);
-    FailureOwner writer = client.getFailureLog().createWriterOwner();
+    FailureOwner writer = client.getFailureLog().createWriterOwner(this);
     var unusedRepetition = client.write(copy);
     var unusedDuplicate = writeRow(writer, copy);
 

@@ -57,6 +57,26 @@ final class RowWriterTest {
   }
 
   @Test
+  void unreachableWritersShareOneBoundAndCloseCountsAllTheirFailures() {
+    Mutation large = new Put("t", new byte[0]).add("c", new byte[8 << 20]);
+    for (int index = 0; index < 24; index++) {
+      awaitOutcome(client.createWriter().write(large));
+      System.gc();
+    }
+    awaitOutcome(writer.write(large));
+    RowWriter laterWriter = client.createWriter();
+    awaitOutcome(laterWriter.write(large));
+    client.createWriter().close();
+
+    assertThat(listFailedMutations(laterWriter::flush)).containsExactly(large);
+    assertThat(listFailedMutations(writer::flush)).containsExactly(large);
+    assertThat(listFailedMutations(client::flush)).isEmpty();
+    FlushException report = catchThrowableOfType(FlushException.class, client::close);
+    assertThat(report.getFailureCount()).isEqualTo(24);
+    assertThat(report.getFailures()).hasSize(8);
+  }
+
+  @Test
   void flushThrowsNoFailureOfTheClientsOwnWrites() {
     awaitOutcome(client.write(failing));
 

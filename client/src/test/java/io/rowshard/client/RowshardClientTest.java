@@ -141,18 +141,13 @@ class RowshardClientTest {
   void applicationThatFillsItsHeapLosesNoWrite(@TempDir Path directory) throws Exception {
     Path output = directory.resolve("output");
     Process application =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx32m",
-                "-XX:+UseSerialGC",
-                "-cp",
-                System.getProperty("java.class.path"),
-                FullHeapApplication.class.getName(),
-                config.build().getBootstrapServers(),
-                "2000")
-            .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
+        startApplication(
+            output,
+            "-Xmx32m",
+            "-XX:+UseSerialGC",
+            FullHeapApplication.class.getName(),
+            config.build().getBootstrapServers(),
+            "2000");
     try {
       assertThat(application.waitFor(60, TimeUnit.SECONDS))
           .as("the application has ended")
@@ -161,6 +156,18 @@ class RowshardClientTest {
     } finally {
       application.destroyForcibly();
     }
+  }
+
+  /** Starts a JVM with the class path of this one. */
+  static Process startApplication(Path output, String... arguments) throws IOException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    List<String> command =
+        new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(output.toFile())
+        .start();
   }
 
   @Test

@@ -3,10 +3,14 @@ package io.rowshard.runtime;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterators;
+import com.google.common.reflect.Reflection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelException;
+import io.netty.channel.DefaultChannelId;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -69,6 +73,14 @@ final class NettyNetwork implements Network {
     this.hostRecords = hostRecords;
     this.eventLoop = eventLoop;
     this.credentials = credentials;
+  }
+
+  static void initializeClasses() {
+    Reflection.initialize(Transport.getSocketClass(), ReceiveBuffers.class);
+    EmbeddedChannel channel =
+        new EmbeddedChannel(DefaultChannelId.newInstance(), new ChannelDuplexHandler());
+    channel.writeOutbound(ALLOCATOR.directBuffer(1));
+    channel.finishAndReleaseAll();
   }
 
   @Override

@@ -110,6 +110,11 @@ public final class NettyRuntime implements AutoCloseable {
     eventLoop.close();
   }
 
+  /** Initializes the classes that sending a frame needs, without opening a socket. */
+  public static void initializeNetworkClasses() {
+    NettyNetwork.initializeClasses();
+  }
+
   /** Returns the names of the optional native libraries that failed to load. */
   public static List<String> listMissingNativeLibraries(boolean usesTls) {
     List<String> names = new ArrayList<>();

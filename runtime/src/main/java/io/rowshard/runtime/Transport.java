@@ -36,6 +36,10 @@ final class Transport {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
+  static Class<? extends SocketChannel> getSocketClass() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
   static SocketChannel createSocket(InetAddress host) {
     return Epoll.isAvailable() ? new EpollSocketChannel(getFamily(host)) : new NioSocketChannel();
   }

@@ -64,11 +64,9 @@ final class FailureGroup {
 
   /** Returns whether no flush can report this group again. */
   boolean isReleasable() {
-    FailureOwner owner = batch.owner();
     return isAcknowledged
         && !needsDismissal
-        && (acknowledgedDepth == 0
-            || (!owner.isAlive.getAsBoolean() && owner.pendingFlushes.isEmpty()));
+        && (acknowledgedDepth == 0 || !batch.owner().canReceiveReport());
   }
 
   /** Returns a value that is equal for groups that all later flushes treat alike. */
@@ -78,7 +76,7 @@ final class FailureGroup {
     if (!owner.pendingFlushes.isEmpty()
         && owner.pendingFlushes.iterator().next().batch.index() <= batch.index()) {
       recipient = batch;
-    } else if (!owner.pendingFlushes.isEmpty() || owner.isAlive.getAsBoolean()) {
+    } else if (owner.canReceiveReport()) {
       recipient = batch.equals(owner.openBatch) ? batch : owner;
     }
     return List.of(

@@ -11,11 +11,8 @@ import io.rowshard.client.internal.write.WriterQueue;
 import io.rowshard.runtime.TaskNesting;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -60,11 +57,7 @@ public final class FailureLog {
   private final CallbackDispatcher dispatcher;
   private final @Nullable Consumer<WriteException> listener;
   private final Consumer<Integer> listenerDepthChange = this::addListenerDepth;
-
-  /** A writer without a retained failure is not referenced, so it needs no close. */
-  private final Set<FailureStore> nonEmptyStores =
-      Collections.synchronizedSet(new LinkedHashSet<>());
-
+  private final StoreRegistry registry = new StoreRegistry();
   private final FailureStore threadStore;
 
   /** The keys are weak, so a thread's entry ends with the thread. Guarded by this. */
@@ -85,7 +78,7 @@ public final class FailureLog {
     this.counters = counters;
     this.dispatcher = dispatcher;
     this.listener = listener;
-    threadStore = new FailureStore(nonEmptyStores, listener != null);
+    threadStore = new FailureStore(registry, listener != null);
   }
 
   /** Returns the owner of the writes that the calling thread makes on the client itself. */
@@ -93,10 +86,17 @@ public final class FailureLog {
     return getThreadState().getOwner();
   }
 
-  /** Returns the owner of a new {@code RowWriter}. */
-  public FailureOwner createWriterOwner() {
+  /**
+   * Returns the owner of a new writer. It may start a flush only while {@code writer} is strongly
+   * reachable.
+   */
+  public FailureOwner createWriterOwner(Object writer) {
+    registry.limitUnreachableWriters();
+    WeakReference<Object> reference = new WeakReference<>(writer);
     return new FailureOwner(
-        new FailureStore(nonEmptyStores, listener != null), new WriterQueue(), () -> true);
+        new FailureStore(registry, listener != null),
+        new WriterQueue(),
+        () -> !reference.refersTo(null));
   }
 
   /**
@@ -150,11 +150,13 @@ public final class FailureLog {
    */
   public List<Flush> startCloseFlushes() {
     List<Flush> flushes = new ArrayList<>(List.of(startFlush(getThreadOwner(), Flush.Kind.CLOSE)));
-    for (FailureStore store : nonEmptyStores.toArray(new FailureStore[0])) {
-      if (store != threadStore) {
+    for (FailureStore store : registry.listStores()) {
+      if (store != threadStore && store != registry.overflowOwner.store) {
         flushes.add(startFlush(new FailureOwner(store, null, () -> false), Flush.Kind.CLOSE));
       }
     }
+    // Last, because another thread can move a count here until the earlier reports are prepared.
+    flushes.add(startFlush(registry.overflowOwner, Flush.Kind.CLOSE));
     return flushes;
   }
 

@@ -41,6 +41,11 @@ public final class FailureOwner {
     return openBatch;
   }
 
+  /** Returns whether a flush of this owner is pending or can start. Needs the store's lock. */
+  boolean canReceiveReport() {
+    return !pendingFlushes.isEmpty() || isAlive.getAsBoolean();
+  }
+
   /** Refuses all later writes of this owner. */
   public void close() {
     isClosed = true;

@@ -18,12 +18,14 @@ import java.util.Set;
  * and as many for a repeated one. An {@link OutOfMemoryError} loses no failure.
  */
 final class FailureStore {
-  private static final long MAX_LISTED_BYTES = 64 << 20;
+  static final long MAX_LISTED_BYTES = 64 << 20;
+
+  /** A store, its owner, their collections and one group. */
+  private static final long STORE_OVERHEAD_BYTES = 768;
+
   private static final int MIN_MERGE_GROUP_COUNT = 1_024;
 
-  /** The stores of the client that retain a failure. This one adds and removes itself. */
-  private final Set<FailureStore> nonEmptyStores;
-
+  private final StoreRegistry registry;
   private final boolean hasListener;
 
   /** The groups that accept failures. */
@@ -35,32 +37,72 @@ final class FailureStore {
   private long unreportedBytes;
   private int mergeGroupCount = MIN_MERGE_GROUP_COUNT;
 
-  FailureStore(Set<FailureStore> nonEmptyStores, boolean hasListener) {
-    this.nonEmptyStores = nonEmptyStores;
+  FailureStore(StoreRegistry registry, boolean hasListener) {
+    this.registry = registry;
     this.hasListener = hasListener;
   }
 
   boolean hasSameClient(FailureStore other) {
-    return nonEmptyStores == other.nonEmptyStores;
+    return registry == other.registry;
   }
 
   /** Adds the failure of a write of {@code batch}. If this throws, the failure was not added. */
   synchronized void addFailure(WriteException failure, Batch batch) {
-    FailureGroup group = openGroups.get(batch);
-    if (group == null) {
-      mergeUnlistedGroups();
-      group = new FailureGroup(batch);
-      nonEmptyStores.add(this);
-      groups.add(group);
-      openGroups.put(batch, group);
-    }
+    FailureGroup group = openGroup(batch);
     if (unreportedBytes < MAX_LISTED_BYTES) {
       long sizeBytes = FailureGroup.computeBytes(failure.getMutation());
       group.listed.add(failure);
       group.listedBytes += sizeBytes;
       unreportedBytes += sizeBytes;
+      registry.addedBytes.addAndGet(sizeBytes);
     }
     group.count++;
+  }
+
+  private synchronized void addUnlistedFailures(long count, Batch batch) {
+    openGroup(batch).count += count;
+  }
+
+  private FailureGroup openGroup(Batch batch) {
+    FailureGroup group = openGroups.get(batch);
+    if (group == null) {
+      mergeUnlistedGroups();
+      group = new FailureGroup(batch);
+      registry.nonEmptyStores.add(this);
+      groups.add(group);
+      openGroups.put(batch, group);
+    }
+    return group;
+  }
+
+  /** Returns the retained bytes if only the client's close can report them, and otherwise 0. */
+  synchronized long computeUnreachableBytes() {
+    return isWriterUnreachable()
+        ? STORE_OVERHEAD_BYTES + groups.stream().mapToLong(group -> group.listedBytes).sum()
+        : 0;
+  }
+
+  /**
+   * If only the client's close can report the failures, releases them and adds their count to
+   * {@code target}. A later dismissal does not reduce that count.
+   */
+  synchronized void moveCountIfUnreachable(FailureOwner target) {
+    if (isWriterUnreachable()) {
+      long count =
+          groups.stream()
+              .filter(group -> !group.isAcknowledged)
+              .mapToLong(group -> group.count)
+              .sum();
+      target.store.addUnlistedFailures(count, target.openBatch);
+      openGroups.clear();
+      groups.clear();
+      releaseMemory();
+    }
+  }
+
+  private boolean isWriterUnreachable() {
+    FailureOwner owner = groups.isEmpty() ? null : groups.get(0).batch.owner();
+    return owner != null && owner.pendingWrites != null && !owner.canReceiveReport();
   }
 
   /** Ends the open batch of {@code owner}, and returns its flush. */
@@ -158,7 +200,7 @@ final class FailureStore {
       }
     }
     if (groups.isEmpty()) {
-      nonEmptyStores.remove(this);
+      registry.nonEmptyStores.remove(this);
     }
   }
 

@@ -22,8 +22,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks random histories of three owners, whose flushes finish in any order, against a model. */
 final class FailureStoreTest {
-  private final Set<FailureStore> nonEmptyStores = new HashSet<>();
-  private final FailureStore store = new FailureStore(nonEmptyStores, /* hasListener= */ false);
+  private final StoreRegistry registry = new StoreRegistry();
+  private final FailureStore store = new FailureStore(registry, /* hasListener= */ false);
   private final List<FailureOwner> owners =
       Stream.generate(() -> new FailureOwner(store, null, () -> true)).limit(3).toList();
   private final List<Flush> pendingFlushes = new ArrayList<>();
@@ -59,7 +59,7 @@ final class FailureStoreTest {
     acknowledgeReport(close);
     owners.forEach(owner -> acknowledgeReport(startFlush(owner, Flush.Kind.BLOCKING)));
     assertThat(acknowledgedByOwner).isEqualTo(batchesByFailure.keySet());
-    assertThat(nonEmptyStores).isEmpty();
+    assertThat(registry.listStores()).isEmpty();
   }
 
   private void addFailure(Batch batch) {
