@@ -47,8 +47,8 @@ final class CompoundColumns {
       int index = names.size() - 1;
       columnIndexes[useIndex] = index;
       Need need = findNeed(compound, useIndex);
-      if (need != null && needs.get(index) != Need.VALUE) {
-        needs.set(index, need);
+      if (need != null) {
+        needs.set(index, needs.get(index) == null || needs.get(index) == need ? need : Need.VALUE);
       }
     }
   }
@@ -60,7 +60,7 @@ final class CompoundColumns {
     }
     Step step = compound.steps().get(useIndex);
     return switch (step.kind()) {
-      case APPEND -> Need.VALUE;
+      case APPEND -> compound.returnsCells() ? Need.VALUE : Need.APPEND_BASE;
       case INCREMENT -> Need.COUNTER;
       default -> step.hasTimestamp() && !step.kind().hasColumnRange() ? Need.COUNTER : null;
     };

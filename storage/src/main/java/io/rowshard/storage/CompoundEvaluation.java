@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +37,21 @@ import org.jspecify.annotations.Nullable;
  * that they depend on, and encodes the difference as one version, in which no cell is guarded.
  */
 final class CompoundEvaluation {
-  /** A live cell. {@code value} is complete if a step or the condition needs it. */
+  /**
+   * A live cell.
+   *
+   * @param value is complete if a step or the condition needs it. After an append, it ends with the
+   *     bytes that follow {@code baseLength}.
+   * @param baseLength the leading bytes that the active memtable holds, and the record thus omits
+   */
   @SuppressWarnings("ArrayRecordComponent") // The value is never modified or compared.
-  private record Cell(long timestampMillis, int valueLength, byte[] value) {}
+  private record Cell(long timestampMillis, int valueLength, byte[] value, int baseLength) {
+    int getLoggedLength() {
+      return valueLength - baseLength;
+    }
+  }
+
+  private static final Cell EMPTY_CELL = new Cell(0, 0, Bytes.EMPTY, 0);
 
   /** The work of testing one cell of a column range, in terms of copied bytes. */
   private static final int VISIT_BYTES = 64;
@@ -134,7 +147,7 @@ final class CompoundEvaluation {
       }
     }
     byte[] result = createResult().encode();
-    long changedBytes = sumChangedBytes();
+    long changedBytes = sumChangedBytes(Cell::valueLength);
     String violation =
         findExcess("the total of the changed cells", changedBytes, Limits.MAX_MUTATION_BYTES);
     if (violation == null) {
@@ -143,7 +156,8 @@ final class CompoundEvaluation {
     if (violation != null) {
       return new Result.Rejected(violation);
     }
-    if (changedBytes + result.length - mutation.getLength() > maxCopiedBytes) {
+    long loggedBytes = sumChangedBytes(Cell::getLoggedLength);
+    if (loggedBytes + result.length - mutation.getLength() > maxCopiedBytes) {
       return new Result.ExceedsCopyLimit();
     }
     encodeChanges(record);
@@ -167,9 +181,10 @@ final class CompoundEvaluation {
     for (int index = 0, readCount = 0; index < cells.length; index++) {
       Column column = columns.isRead(index) ? lookup.getColumn(readCount++) : null;
       if (column != null && column.exists) {
-        cells[index] = new Cell(column.timestampMillis, column.valueLength, column.value);
+        int baseLength = column.isInActiveMemtable ? column.valueLength : 0;
+        cells[index] = new Cell(column.timestampMillis, column.valueLength, column.value, baseLength);
         liveIndexes.set(index);
-        neededBytes += column.need == Need.VALUE ? column.valueLength : 0;
+        neededBytes += column.need == Need.COUNTER ? 0 : column.valueLength;
       } else if (column != null && compound.usesDeleteMarkers()) {
         deleteMarkersMillis[index] = column.deleteMarkerMillis;
       }
@@ -258,13 +273,15 @@ final class CompoundEvaluation {
 
   private @Nullable String appendToCell(Step step, int index, @Nullable Cell cell) {
     Slice column = columns.getName(index);
-    byte[] value = concat(cell == null ? Bytes.EMPTY : cell.value, step.operand());
-    workBytes += value.length;
-    setCell(index, chooseUpdateMillis(cell), value);
+    Cell old = cell == null ? EMPTY_CELL : cell;
+    int valueLength = old.valueLength + step.operand().length;
+    workBytes += valueLength;
+    byte[] value = concat(old.value, step.operand());
+    setCell(index, new Cell(chooseUpdateMillis(cell), valueLength, value, old.baseLength));
     if (compound.returnsCells()) {
       results[index] = cells[index];
     }
-    return CellChecks.findAppendViolation(column, value.length);
+    return CellChecks.findAppendViolation(column, valueLength);
   }
 
   /** Adding 1 to the present time too would move a busy counter into the future. */
@@ -298,7 +315,11 @@ final class CompoundEvaluation {
   }
 
   private void setCell(int index, long timestampMillis, byte[] value) {
-    cells[index] = new Cell(timestampMillis, value.length, value);
+    setCell(index, new Cell(timestampMillis, value.length, value, 0));
+  }
+
+  private void setCell(int index, Cell cell) {
+    cells[index] = cell;
     liveIndexes.set(index);
     changedIndexes.set(index);
   }
@@ -323,13 +344,13 @@ final class CompoundEvaluation {
         : CompoundResult.withTimestamps(values.buildOrThrow(), timestampsMillis);
   }
 
-  private long sumChangedBytes() {
+  private long sumChangedBytes(ToIntFunction<Cell> getLength) {
     return changedIndexes.stream()
         .mapToLong(
             index ->
                 Version.CELL_HEADER_BYTES
                     + columns.getName(index).getLength()
-                    + (liveIndexes.get(index) ? cells[index].valueLength : 0))
+                    + (liveIndexes.get(index) ? getLength.applyAsInt(cells[index]) : 0))
         .sum();
   }
 
@@ -348,10 +369,13 @@ final class CompoundEvaluation {
       } else if (cell == null) {
         record.beginCell(Version.CELL_TOMBSTONE, columns.getName(index), 0);
       } else {
-        int cellFlags = cell.timestampMillis == cellMillis ? 0 : Version.CELL_TIMESTAMP;
+        int cellFlags =
+            (cell.timestampMillis == cellMillis ? 0 : Version.CELL_TIMESTAMP)
+                | (cell.baseLength == 0 ? 0 : Version.CELL_SUFFIX);
+        int loggedLength = cell.getLoggedLength();
         record
-            .beginCell(cellFlags, cell.timestampMillis, columns.getName(index), cell.valueLength)
-            .append(cell.value, 0, cell.valueLength);
+            .beginCell(cellFlags, cell.timestampMillis, columns.getName(index), loggedLength)
+            .append(cell.value, cell.value.length - loggedLength, loggedLength);
       }
     }
     record.endEntry();

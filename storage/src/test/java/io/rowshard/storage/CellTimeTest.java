@@ -192,11 +192,7 @@ final class CellTimeTest {
   }
 
   private void applyPendingPut(String column) {
-    ByteBuf redo = Unpooled.buffer();
-    fixture.engine.encodeBlindWrite(
-        TestMutation.put("row", column, "").encode(), fixture.table, redo);
-    fixture.redoRecords.add(redo);
-    fixture.store.applyRedos(List.of(redo));
+    fixture.applyPendingRecord(TestMutation.put("row", column, "").encode());
   }
 
   private static Step createStep(Kind kind, String column, String operand) {

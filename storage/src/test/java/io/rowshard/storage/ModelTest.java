@@ -17,6 +17,8 @@ import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.CellSelection;
 import io.rowshard.protocol.proto.GetRequest;
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.storage.RangeStore.Result;
 import io.rowshard.storage.StoreFixture.Columns;
@@ -69,6 +71,16 @@ class ModelTest {
     new Scenario(seed, /* suspendsReads= */ true).enableTimestampsAndCompounds().run();
   }
 
+  @Property(tries = 60, seed = "5", shrinking = ShrinkingMode.OFF)
+  void matchesReferenceModelWithPendingRecordsAndFutureTimestamps(
+      @ForAll long seed, @ForAll boolean hasCorrectedClock, @ForAll boolean concentratesOnReplays) {
+    Scenario scenario = new Scenario(seed).enableTimestampsAndCompounds().enableCellTimes();
+    if (hasCorrectedClock) {
+      scenario.writeWithClockAhead();
+    }
+    (concentratesOnReplays ? scenario.concentrateOnReplays() : scenario).run();
+  }
+
   @Test
   void isDeterministicForOneSeed() {
     assertThat(new Scenario(7).run()).isEqualTo(new Scenario(7).run());
@@ -89,6 +101,7 @@ class ModelTest {
     private int crashCount;
     private boolean hasTimestampsAndCompounds;
     private boolean concentratesOnReplays;
+    private boolean hasCellTimes;
     private String startKey = "";
     private String endKey = "";
     private CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
@@ -134,6 +147,21 @@ class ModelTest {
     Scenario concentrateOnReplays() {
       concentratesOnReplays = true;
       return this;
+    }
+
+    /** Adds pending records, and compounds that keep future timestamps. */
+    Scenario enableCellTimes() {
+      hasCellTimes = true;
+      return this;
+    }
+
+    /** Leaves the range's write time ahead of the clock for the whole scenario. */
+    void writeWithClockAhead() {
+      Duration lead = Duration.ofDays(40);
+      fixture.process.getMachine().jumpWallClock(lead);
+      expected.minWriteMillis = getNowMillis();
+      fixture.tryApply(TestMutation.deleteRow("a").encode());
+      fixture.process.getMachine().jumpWallClock(lead.negated());
     }
 
     @SafeVarargs
@@ -289,7 +317,13 @@ class ModelTest {
       List<Step> steps = Stream.generate(this::generateStep).limit(choose(1, 2, 4)).toList();
       TestMutation mutation =
           TestMutation.of(
-              generateRowKey(), new CompoundMutation(check, steps, random.nextBoolean()));
+              generateRowKey(),
+              new CompoundMutation(
+                  check,
+                  steps,
+                  /* returnsCells= */ random.nextBoolean(),
+                  /* usesDeleteMarkers= */ false,
+                  /* keepsFutureTimestamps= */ hasCellTimes && random.nextBoolean()));
       return random.nextInt(3) > 0
           ? mutation
           : mutation.withIdempotencyKey(generateText(2), generateOptionalTimestamp());
@@ -365,6 +399,11 @@ class ModelTest {
     private void write() {
       TestMutation mutation = chooseMutation();
       MutationView encoded = mutation.encode();
+      if (hasCellTimes && !mutation.type().isReadModifyWrite() && random.nextInt(4) == 0) {
+        fixture.applyPendingRecord(encoded);
+        assertThat(expected.apply(mutation, getNowMillis())).isPresent();
+        return;
+      }
       awaitSuccess(
           () ->
               fixture
@@ -555,10 +594,12 @@ class ModelTest {
     /** Loses the memtables, and recovers from the runs and the redo records after them. */
     private void crash() {
       RangeStore old = fixture.store;
+      RangeManifest.Builder manifest = Manifests.createManifest(old.getRuns());
+      old.addManifestTimes(manifest);
       old.close();
       crashCount++;
       flush = CompletableFuture.completedFuture(null);
-      fixture.store = awaitSuccess(() -> fixture.open(rangeId, startKey, endKey, old.getRuns()));
+      fixture.store = awaitSuccess(() -> fixture.open(rangeId, startKey, endKey, manifest));
       assertThat(toText(fixture.store.takeCheckpoint()))
           .isEqualTo(old.getRuns().isEmpty() ? "" : encodeLong(flushedCount));
       List<ByteBuf> records = fixture.redoRecords;

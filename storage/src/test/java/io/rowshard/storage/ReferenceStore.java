@@ -7,6 +7,7 @@ import static io.rowshard.storage.TestMutation.toText;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.CompoundMutation.Check;
@@ -32,6 +33,9 @@ final class ReferenceStore {
 
   /** Precedes the values of a mutation that its idempotency key suppressed. */
   static final String DUPLICATE_PREFIX = "duplicate:";
+
+  /** A write time that wrong clocks have left. Idempotency keys age from it, and cells do not. */
+  long minWriteMillis;
 
   private final TreeMap<String, Map<String, Cell>> rows = new TreeMap<>();
   private final Map<List<String>, EarlierResult> results = new HashMap<>();
@@ -72,8 +76,8 @@ final class ReferenceStore {
     }
     rows.put(mutation.rowKey(), row);
     if (!mutation.idempotencyKey().isEmpty()) {
-      results.put(
-          resultKey, new EarlierResult(mutation, values, Math.max(nowMillis, eventTimeMillis)));
+      long keyMillis = Math.max(minWriteMillis, Math.max(nowMillis, eventTimeMillis));
+      results.put(resultKey, new EarlierResult(mutation, values, keyMillis));
     }
     return Optional.of(values);
   }
@@ -118,29 +122,39 @@ final class ReferenceStore {
       return toText(CompoundResult.withoutCells(false).encode());
     }
     SortedMap<byte[], byte[]> returnedCells = new TreeMap<>(Arrays::compareUnsigned);
+    SortedMap<byte[], Long> returnedMillis = new TreeMap<>(Arrays::compareUnsigned);
     for (Step step : compound.steps()) {
       String column = toText(step.column());
       String operand = toText(step.operand());
+      long oldMillis = row.getOrDefault(column, new Cell("", 0)).timestampMillis;
+      long updateMillis =
+          compound.keepsFutureTimestamps() && oldMillis > nowMillis ? oldMillis + 1 : nowMillis;
       switch (step.kind()) {
         case PUT -> putCell(row, column, step.timestampMillis(), operand, nowMillis);
         case INCREMENT -> {
-          String sum = incrementCell(row, column, operand, nowMillis);
+          String sum = incrementCell(row, column, operand, updateMillis);
           if (sum == null) {
             return null;
           }
           returnedCells.put(step.column(), toBytes(sum));
+          returnedMillis.put(step.column(), updateMillis);
         }
         case APPEND -> {
-          String value = appendToCell(row, column, operand, nowMillis);
+          String value = appendToCell(row, column, operand, updateMillis);
           if (compound.returnsCells()) {
             returnedCells.put(step.column(), toBytes(value));
+            returnedMillis.put(step.column(), updateMillis);
           }
         }
         case DELETE_ROW -> row.clear();
         default -> row.entrySet().removeIf(cell -> isDeleted(step, cell.getKey(), cell.getValue()));
       }
     }
-    return toText(new CompoundResult(true, nowMillis, returnedCells).encode());
+    CompoundResult result =
+        returnedMillis.values().stream().allMatch(millis -> millis == nowMillis)
+            ? new CompoundResult(true, nowMillis, returnedCells)
+            : CompoundResult.withTimestamps(returnedCells, Longs.toArray(returnedMillis.values()));
+    return toText(result.encode());
   }
 
   private static boolean isDeleted(Step step, String column, Cell cell) {

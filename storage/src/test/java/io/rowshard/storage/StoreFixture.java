@@ -167,6 +167,14 @@ final class StoreFixture {
     return result;
   }
 
+  /** Applies a put or delete as if it had been saved before the range opened. */
+  void applyPendingRecord(MutationView mutation) {
+    ByteBuf redo = Unpooled.buffer();
+    engine.encodeBlindWrite(mutation, table, redo);
+    redoRecords.add(redo);
+    store.applyRedos(List.of(redo));
+  }
+
   CompletableFuture<Result> applyAsync(MutationView mutation) {
     return applyBatch(store, TestMutation.createBatch(List.of(mutation)), new ArrayList<>())
         .thenApply(results -> results.get(0));
