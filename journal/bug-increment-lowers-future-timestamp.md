@@ -10,7 +10,9 @@
 timestamp that is in the future. HBase always adds 1, which would move a counter with over 1,000 increments a second into the future. The log holds the resulting
 timestamp, so a replay does not depend on the flag. Servers of cluster version 1 ignore it, as 0.2.0 ignores every unknown flag of that byte.
 
-**Cost:** Every HBase increment and append is now a compound, so an append without a result logs its whole value, as in HBase. One result can have several timestamps.
+**Cost:** Every HBase increment and append is now a compound. At first a compound's append logged its whole value: 4,000 buffered appends of 100 random bytes to one cell sent
+1,639 MB between three servers and the client, instead of 1.6 MB in 0.2.0. It now logs its suffix like a plain append, and they send 1.7 MB.
+One result can have several timestamps.
 Giving all its cells the highest would have needed no new encoding, but would have moved unrelated columns into the future.
 
-**Tests:** `TableCallTest.incrementKeepsAFutureTimestamp` and `CellTimeTest`.
+**Tests:** `TableCallTest.incrementKeepsAFutureTimestamp`, `CellTimeTest`, `CompoundAppendTest` and `ModelTest`.

@@ -182,7 +182,8 @@ final class CompoundEvaluation {
       Column column = columns.isRead(index) ? lookup.getColumn(readCount++) : null;
       if (column != null && column.exists) {
         int baseLength = column.isInActiveMemtable ? column.valueLength : 0;
-        cells[index] = new Cell(column.timestampMillis, column.valueLength, column.value, baseLength);
+        cells[index] =
+            new Cell(column.timestampMillis, column.valueLength, column.value, baseLength);
         liveIndexes.set(index);
         neededBytes += column.need == Need.COUNTER ? 0 : column.valueLength;
       } else if (column != null && compound.usesDeleteMarkers()) {
