@@ -3,6 +3,7 @@ package io.rowshard.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -105,12 +106,33 @@ class FailureDetectionTest {
     assertThat(cluster.countOpenRanges().subList(3, 12)).containsOnly(13, 14);
   }
 
+  @Test
+  void longSilenceTimeoutDoesNotProlongTheWaitForEvictedServers() {
+    ControlPlane cluster = new ControlPlane(12, 120);
+    evictThreeServersAndKillTheRest(cluster);
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getChangeSettingsBuilder().putValues("silence-timeout", "1h");
+    cluster.runCommand(request.build());
+    restartCoordinators(cluster);
+    IntStream.range(3, 12).forEach(cluster::startServer);
+    cluster.runForSeconds(2);
+    assertThat(cluster.countOpenRanges().subList(3, 12)).containsOnly(13, 14);
+  }
+
   private static void evictThreeServersAndRestartCoordinators(ControlPlane cluster) {
+    evictThreeServersAndKillTheRest(cluster);
+    restartCoordinators(cluster);
+  }
+
+  private static void evictThreeServersAndKillTheRest(ControlPlane cluster) {
     cluster.servers.forEach(server -> server.opensRanges = false);
     IntStream.range(0, 3).forEach(index -> cluster.getServerProcess(index).kill());
     cluster.runForSeconds(0.1);
     assertThat(cluster.getCount("evictions")).isEqualTo(3);
     IntStream.range(3, 12).forEach(index -> cluster.getServerProcess(index).kill());
+  }
+
+  private static void restartCoordinators(ControlPlane cluster) {
     for (int index = 0; index < 3; index++) {
       cluster.coordinatorMachines.get(index).cutPower();
       cluster.startCoordinator(index);

@@ -14,7 +14,8 @@ import java.util.Set;
 /**
  * Orders the registrations at the start of a term. The first servers to fail in an outage are
  * evicted. Their ranges can go back to them only if they register before the new owners do, so
- * those wait, for at most the stall timeout of the term.
+ * those wait, for at most the stall timeout of the term. The silence timeout does not extend that,
+ * because the ranges of every waiting server are unavailable, and an evicted one may never return.
  */
 public final class RegistrationQueue {
   private record Registration(Set<Server> evictedOwners, Runnable action) {}
@@ -30,7 +31,7 @@ public final class RegistrationQueue {
     this.loop = loop;
     this.metadata = metadata;
     this.assigner = assigner;
-    deadlineNanos = config.applySettings(metadata.getSettings()).getEffectiveStallTimeoutNanos();
+    deadlineNanos = config.stallTimeoutNanos();
   }
 
   /** Runs {@code action} now or later, unless the same server sends another request before that. */
