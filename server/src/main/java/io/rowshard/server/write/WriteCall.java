@@ -142,18 +142,19 @@ public final class WriteCall implements GroupCommitter.Waiter {
   }
 
   /**
-   * Like {@link #refuseRemainder}, but denies every mutation for which {@code denialFinder} returns
-   * a reason. Otherwise each would delay the permitted ones by one attempt.
+   * Like {@link #refuseRemainder}, but gives {@code denial} to every mutation for which {@code
+   * denialFinder} returns a reason. Otherwise each would delay the permitted ones by one attempt.
    */
-  void denyMutations(WriteBatch batch, Function<MutationView, @Nullable String> denialFinder) {
+  void denyMutations(WriteBatch batch, WriteOutcome denial, Function<MutationView, @Nullable String> denialFinder) {
+    WriteOutcome outcome = denial.convertForClient(responder.getCallerMaxClusterVersion());
     MutationView view = new MutationView();
     revealsState = true; // A former owner may lack a grant that has returned.
     for (; batch.getRemainingBytes() > 0; batch.advance()) {
-      String denial = denialFinder.apply(batch.peek(view));
-      if (denial == null) {
+      String reason = denialFinder.apply(batch.peek(view));
+      if (reason == null) {
         WriteOutcome.RETRY.writeEntry(response, view.getSequence(), NO_PAYLOAD);
       } else {
-        WriteOutcome.DENIED.writeEntry(response, view.getSequence(), denial.getBytes(UTF_8));
+        outcome.writeEntry(response, view.getSequence(), reason.getBytes(UTF_8));
       }
       factory.metrics.refusedRows.increment();
     }
