@@ -11,8 +11,8 @@ import java.util.List;
 final class ClockStepPauses {
   private ClockStepPauses() {}
 
-  /** Pauses expiry in every table from {@code startMillis} to {@code endMillis}. */
-  static void addPauses(Metadata metadata, long startMillis, long endMillis, boolean isKeysOnly) {
+  /** Pauses expiry in every table from {@code startMillis} to {@code endMillis}. {@code scope} has the fields that limit the entries to which the pause applies. */
+  static void addPauses(Metadata metadata, long startMillis, long endMillis, ExpiryPause scope) {
     for (Table table : List.copyOf(metadata.getTables())) {
       // Overlapping pauses would lower a cutoff that servers have already applied.
       long tableStartMillis =
@@ -24,10 +24,10 @@ final class ClockStepPauses {
         record
             .getTableBuilder()
             .addExpiryPausesBuilder()
+            .mergeFrom(scope)
             .setStartMillis(tableStartMillis)
             .setEndMillis(endMillis)
-            .setClockStep(true)
-            .setKeysOnly(isKeysOnly);
+            .setClockStep(true);
         metadata.putTable(record);
       }
     }

@@ -13,6 +13,7 @@ import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.cluster.TimeGap;
 import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.ClusterTime;
+import io.rowshard.protocol.proto.ExpiryPause;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -63,6 +64,9 @@ public final class ExpiryTime {
   private final Queue<Step> committedSteps = EvictingQueue.create(MAX_RECENT_STEP_COUNT);
   private long votedMillis;
 
+  /** The unresolved step that an earlier term has stored, or 0. */
+  private long earlierStepMillis;
+
   /** Whether this term has committed what passed while no coordinator was active. */
   private boolean hasCaughtUp;
 
@@ -84,6 +88,7 @@ public final class ExpiryTime {
     target = new ExtrapolatedTime(loop);
     target.setMillis(metadata.getExpiryTimeMillis());
     limit = new ExtrapolatedTime(loop);
+    earlierStepMillis = metadata.getRejectedStepMillis();
   }
 
   private boolean isVersion1() {
@@ -105,6 +110,7 @@ public final class ExpiryTime {
     boolean mayAdvance = true;
     if (isVersion1()) {
       mayAdvance = version1.applyVote(time, clocks.getRejectedStepMillis());
+      earlierStepMillis = metadata.getRejectedStepMillis();
       if (time.getLatestMillis() != 0) {
         limit.setMillis(version1.advanceLimit(time, serverLimitMillis, hasTables));
       }
@@ -117,6 +123,9 @@ public final class ExpiryTime {
     commitStep(target.getMillis());
     if (target.isSet()) {
       votedMillis = getVotedMillis(time);
+    }
+    if (!isVersion1() && votedMillis != 0) {
+      updateStoredStep(time);
     }
     if (!hasCaughtUp && time.getInitialMillis() != 0) {
       committer.runAfterCommit(() -> hasCaughtUp = true);
@@ -131,11 +140,23 @@ public final class ExpiryTime {
         || TimeGap.computeLengthMillis(time.getEarliestMillis(), limit.getMillis())
             <= maxGapMillis) {
       limit.advanceTo(time.getEarliestMillis());
-      if (clocks.getRejectedStepMillis() == 0
-          && metadata.getRejectedStepMillis() != 0
-          && isPrecise(time)) {
-        metadata.setRejectedStepMillis(0);
+    }
+  }
+
+  /** Keeps the part of the stored step that a gap may contain, and when timestamps crossed it. */
+  private void updateStoredStep(ClusterTime time) {
+    boolean isRejecting = clocks.getRejectedStepMillis() != 0;
+    boolean hasGap = getGapMillis() != 0;
+    if (!isRejecting && isPrecise(time)) {
+      // This term has seen the reversal of any step that it has rejected itself.
+      earlierStepMillis = hasGap ? earlierStepMillis : 0;
+      if (metadata.getRejectedStepMillis() != earlierStepMillis) {
+        metadata.setRejectedStepMillis(earlierStepMillis);
       }
+    }
+    boolean hasStepEnded = hasGap && !isRejecting && metadata.getRejectedStepMillis() != 0;
+    if (hasStepEnded != (metadata.getStepEndExpiryMillis() != 0)) {
+      metadata.setStepEndExpiryMillis(hasStepEnded ? metadata.getExpiryTimeMillis() : 0);
     }
   }
 
@@ -217,14 +238,22 @@ public final class ExpiryTime {
       return;
     }
     long startMillis = Math.max(target.getMillis(), metadata.getExpiryTimeMillis());
+    long currentStepMillis = clocks.computeStepMillis(timeMillis);
     long stepMillis =
-        discardsStep
-            ? 0
-            : Math.max(metadata.getRejectedStepMillis(), clocks.computeStepMillis(timeMillis));
+        discardsStep ? 0 : Math.max(metadata.getRejectedStepMillis(), currentStepMillis);
     long stepStartMillis = Math.max(startMillis, timeMillis - stepMillis);
-    ClockStepPauses.addPauses(metadata, startMillis, stepStartMillis, /* isKeysOnly= */ true);
-    ClockStepPauses.addPauses(metadata, stepStartMillis, timeMillis, /* isKeysOnly= */ false);
+    // A gap keeps its length, which therefore converts an expiry time into a timestamp.
+    long stepEndMillis =
+        currentStepMillis == 0 && metadata.getStepEndExpiryMillis() != 0
+            ? metadata.getStepEndExpiryMillis() + timeMillis - startMillis
+            : 0;
+    ClockStepPauses.addPauses(
+        metadata, startMillis, stepStartMillis, ExpiryPause.newBuilder().setKeysOnly(true).build());
+    ClockStepPauses.addPauses(
+        metadata, stepStartMillis, timeMillis, ExpiryPause.newBuilder().setStepEndMillis(stepEndMillis).build());
+    earlierStepMillis = 0;
     metadata.setRejectedStepMillis(0);
+    metadata.setStepEndExpiryMillis(0);
     target.setMillis(timeMillis);
     commitStep(timeMillis);
     LOG.info(

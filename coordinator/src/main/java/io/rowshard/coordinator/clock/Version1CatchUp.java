@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.protocol.cluster.TimeGap;
 import io.rowshard.protocol.proto.ClusterTime;
+import io.rowshard.protocol.proto.ExpiryPause;
 import io.rowshard.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,7 @@ final class Version1CatchUp {
     // A shorter gap contains no step: the clocks have returned to the measured time.
     if (lengthMillis > TimeGap.MAX_ERROR_MILLIS) {
       ClockStepPauses.addPauses(
-          metadata, nowMillis - lengthMillis, nowMillis, /* isKeysOnly= */ false);
+          metadata, nowMillis - lengthMillis, nowMillis, ExpiryPause.getDefaultInstance());
     }
     metadata.setRejectedStepMillis(0);
     return true;

@@ -157,10 +157,15 @@ public final class TableExpiry {
         // A snapshot can start before the expiry time has passed the step.
         endMillis = Math.min(endMillis, table.getExpiryPauses(index + 1).getStartMillis());
       }
-      if ((isKey || !pause.getKeysOnly()) && cutoffMillis < endMillis + pause.getLeadMillis()) {
+      if ((isKey || appliesToCell(pause, cutoffMillis)) && cutoffMillis < endMillis + pause.getLeadMillis()) {
         cutoffMillis -= Math.max(0, endMillis - pause.getStartMillis());
       }
     }
     return cutoffMillis;
+  }
+
+  private static boolean appliesToCell(ExpiryPause pause, long timestampMillis) {
+    return !pause.getKeysOnly()
+        && (pause.getStepEndMillis() == 0 || timestampMillis < pause.getStepEndMillis());
   }
 }

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forward step of all clocks, which the cluster rejects until an operator confirms it. */
@@ -114,6 +117,56 @@ final class AcceptedClockStepScenarioTest {
 
     assertLifetimeIsExact();
     assertThat(fetchProblems()).noneMatch(problem -> problem.contains("confirm-time"));
+  }
+
+  /** After the restart, timestamps follow the clocks, so the step must not prolong new cells. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "20, false", "60, true"})
+  void cellWrittenBetweenARestartAndTheConfirmationExpiresOnTime(
+      int outageSeconds, boolean hasFailover) {
+    nodes.forEach(Node::kill);
+    simulation.runFor(Duration.ofSeconds(outageSeconds));
+    nodes.forEach(Node::start);
+    byte[] laterKey = Bytes.concat(KEY, KEY);
+    ClientCore client = scenario.addClient("writer", Scenario.DELIVERY_TIMEOUT);
+    simulation.await(client.write(new Put(TABLE, laterKey).add("value", toBytes("later"))));
+    Duration laterAge =
+        Duration.ofMillis(scenario.observerProcess.getWallClockMillis() - writeMillis);
+    simulation.runFor(Duration.ofSeconds(10));
+    if (hasFailover) {
+      requireNonNull(scenario.cluster.findActiveCoordinator()).kill();
+    }
+    simulation.runFor(Duration.ofSeconds(10));
+    confirmTime();
+
+    runUntilAge(LIFETIME.minus(MARGIN));
+    assertThat(isRowVisible(TABLE)).isTrue();
+    assertThat(saveKeyedIncrement(client).isDuplicate()).isTrue();
+    runUntilAge(laterAge.plus(LIFETIME).minus(MARGIN));
+    assertThat(simulation.await(client.get(TABLE, laterKey))).isPresent();
+    runUntilAge(laterAge.plus(LIFETIME).plus(MARGIN));
+    assertThat(simulation.await(client.get(TABLE, laterKey))).isEmpty();
+    assertThat(isRowVisible(TABLE)).isFalse();
+  }
+
+  /** A key cutoff below an applied one would accept the replay of a key that was removed. */
+  @Test
+  void lateConfirmationAfterARestartLowersNoKeyCutoff() {
+    Increment event = createIncrement(1).idempotencyKey(toBytes("timed"), writeMillis);
+    scenario.save(event);
+    nodes.forEach(Node::kill);
+    simulation.runFor(Duration.ofSeconds(30));
+    nodes.forEach(Node::start);
+    runUntilAge(LIFETIME.plusSeconds(40));
+    ClientCore client = scenario.addClient("writer", Scenario.DELIVERY_TIMEOUT);
+    assertThat(scenario.awaitFailure(client.write(event)).getCode())
+        .isEqualTo(ErrorCode.KEY_EXPIRED);
+
+    confirmTime();
+
+    assertThat(isRowVisible(TABLE)).isFalse();
+    assertThat(scenario.awaitFailure(client.write(event)).getCode())
+        .isEqualTo(ErrorCode.KEY_EXPIRED);
   }
 
   /** As after a suspension of all machines, in which the step has really passed. */

@@ -21,7 +21,11 @@ import io.rowshard.simulator.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.protocol.cluster.TimeGap;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +73,34 @@ final class RestoreBeforeSnapshotTimeScenarioTest {
 
     long nowMillis = scenario.readRow().getTimestamp("value");
     scenario.save(createNewEvent().idempotencyKey(toBytes("new"), nowMillis));
+  }
+
+  @Test
+  void restoreDuringAGapIsRefusedBeforeItCopiesAFile(@TempDir Path directory) throws IOException {
+    AsyncAdmin admin = scenario.getAdmin();
+    scenario.simulation.await(admin.createTable(TABLE, List.of()));
+    scenario.save(createNewEvent());
+    scenario.simulation.await(admin.createSnapshot("backup", List.of(TABLE)));
+    awaitJob(new BackupJob(connectToCluster(), createLocation(directory), "backup", 1 << 20));
+    scenario = new Scenario(seed);
+    List<Node> nodes = scenario.cluster.getNodes();
+    nodes.forEach(Node::kill);
+    nodes.forEach(node -> node.getMachine().jumpWallClock(Duration.ofDays(1)));
+    nodes.forEach(Node::start);
+    scenario.simulation.runFor(Duration.ofSeconds(15));
+
+    List<Long> progressReports = new ArrayList<>();
+    CompletableFuture<?> restore =
+        createRestoreJob(directory)
+            .start(1, TIMEOUT, (completed, total) -> progressReports.add(completed));
+    assertThatThrownBy(() -> scenario.simulation.await(restore))
+        .hasMessageContaining("a restore " + TimeGap.ADVICE);
+    assertThat(progressReports).isEmpty();
+
+    scenario.simulation.await(scenario.getAdmin().confirmTime(/* discardsStep= */ false));
+    awaitJob(createRestoreJob(directory));
+    ClientCore client = scenario.addClient("later-client", Scenario.DELIVERY_TIMEOUT);
+    assertThat(scenario.simulation.await(client.write(createNewEvent())).isDuplicate()).isTrue();
   }
 
   @Test

@@ -9,6 +9,7 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.primitives.Bytes;
 import io.rowshard.client.Condition;
@@ -25,6 +26,9 @@ import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.node.http.StatusReport;
 import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.Methods;
+import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -169,6 +173,35 @@ final class TimeConfirmationScenarioTest {
     assertThat(increments).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
+  @Test
+  void failingTimestampedPutsDelayNoOtherPut() {
+    restartWithGap(ClusterVersion.LATEST);
+    List<CompletableFuture<WriteResult>> disputedPuts = new ArrayList<>();
+    List<CompletableFuture<WriteResult>> expiredPuts = new ArrayList<>();
+    List<CompletableFuture<WriteResult>> otherPuts = new ArrayList<>();
+    for (int index = 0; index < 2_000; index++) {
+      disputedPuts.add(client.write(createPut("disputed").timestamp(writeMillis)));
+      expiredPuts.add(client.write(createPut("expired").timestamp(1)));
+      otherPuts.add(client.write(createPut("recent").timestamp(writeMillis + GAP.toMillis())));
+      otherPuts.add(client.write(createPut("value " + index)));
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(otherPuts.stream().filter(put -> !put.isDone()).count()).isZero();
+    assertThat(otherPuts).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertNotApplied(disputedPuts, ErrorCode.TIME_UNCONFIRMED);
+    assertNotApplied(expiredPuts, ErrorCode.INVALID_ARGUMENT);
+    confirmTime();
+    assertThat(scenario.readText("value")).isEqualTo("value 1999");
+  }
+
+  private void assertNotApplied(List<CompletableFuture<WriteResult>> writes, ErrorCode code) {
+    assertThat(writes)
+        .map(scenario::awaitFailure)
+        .extracting(WriteException::getCode, WriteException::getStatus)
+        .containsOnly(tuple(code, WriteStatus.NOT_APPLIED));
+  }
+
   /** Its reply is lost, and the retry arrives after the cell has become readable again. */
   @Test
   void rejectedIncrementIsNeverApplied() {
@@ -236,6 +269,40 @@ final class TimeConfirmationScenarioTest {
     scenario.cluster.getNodes().forEach(Node::kill);
     startNodes();
     assertUnconfirmed(client.get(TABLE, KEY));
+  }
+
+  @Test
+  void stepRevertedDuringTheGapDelaysNoExpiry() {
+    restartWithGap(ClusterVersion.LATEST);
+    jumpClocks(GAP);
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+    jumpClocks(GAP.negated());
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+
+    confirmTime();
+
+    assertThat(simulation.await(client.get(TABLE, KEY))).isEmpty();
+  }
+
+  /** The owner learns the pause for keys from its map, and the expiry time from a heartbeat. */
+  @Test
+  void ownerWithAStaleMapExpiresNoKeyAfterTheConfirmation() {
+    restartWithGap(ClusterVersion.LATEST);
+    SimulatedMachine owner = scenario.getOwner().getMachine();
+    scenario.network.setFrameFilter(
+        (source, target, content) ->
+            source == owner && Scenario.getMethodId(content) == Methods.WATCH.id()
+                ? Verdict.DISCARD_REST
+                : Verdict.DELIVER);
+    simulation.runFor(Duration.ofSeconds(15));
+    CompletableFuture<Void> confirmation = admin.confirmTime(/* discardsStep= */ false);
+
+    for (int index = 0; index < 100; index++) {
+      assertThat(simulation.await(client.write(event)).isDuplicate()).isTrue();
+      simulation.runFor(Duration.ofMillis(50));
+    }
+    scenario.network.setFrameFilter(null);
+    simulation.await(confirmation);
   }
 
   /** The coordinator's samples of the clocks are still ahead when the command arrives. */
