@@ -19,8 +19,13 @@ After all nodes have stopped, a long outage and fast clocks look identical. The 
 | | Fail only requests that touch such a cell | Chosen. The check for overdue cells already found them. |
 | Idempotency keys | Let them age by the gap | All keys would expire just before workers replay their events. |
 | | A pause for keys only | Chosen. A key's answer is then the same in both histories, so keys are never disputed. |
-| Failing an increment | A refusal, which ends its batch | Each disputed increment costs a round trip, and the puts behind it wait. It remains for clients before 0.3.0 and for puts with a timestamp, which keep no outcome. |
+| Failing an increment | A refusal, which ends its batch | Each disputed increment costs a round trip, and the puts behind it wait. It remains for clients before 0.3.0, whose only rejection, `INVALID_ARGUMENT`, would make a worker drop the event. |
 | | A logged rejection | Chosen. `failingIncrementsDelayNoPut` interleaves 2,000 of each. |
+| Failing a put with a timestamp, which keeps no outcome | A refusal of that put | Of 5,000 plain puts between 5,000 such puts, 405 timed out after 30 s on real processes. |
+| | A refusal of all disputed puts of the batch | Chosen. The other writes need one more attempt. |
+| Cells written between a restart during a rejected step and the confirmation | Apply the step's pause to them too | They expired late by up to that interval. |
+| | Move the pause to the restart | It would start below the expiry time, so a server with the new map and the old expiry time would lower its cutoffs, and accept the replay of a removed key. |
+| | Store when timestamps crossed the step, and exempt later cells | Chosen, as `step_end_millis`. Keys keep the whole pause. |
 | The time to confirm | The last vote | Its samples are up to 5 s old. A command just after a correction would confirm the wrong time, and delete the data. |
 | | A vote of samples taken after the command arrived | Chosen. |
 
@@ -41,7 +46,7 @@ The other six each have one reader that no other value can serve: the two bounds
 
 - A running cluster cannot distinguish a correction from a wrong step. It keeps the measured time, and reports the step.
 - Clocks under 15 minutes ahead at a restart of all nodes look like a short outage.
-- A pause for a rejected step ends at the confirmation. Cells that were written between a restart and the confirmation can therefore expire late by up to that interval.
+- Only the term that has rejected a step can see its reversal. After a restart, the remaining gap may be the outage or a part of the step, so the operator decides with `--discard-step`.
 - A purge can still [wait for a deadline](bug-purge-hangs-after-clock-correction.md) that fast clocks have set.
 
 **Tests.** `TimeConfirmationScenarioTest`, `AcceptedClockStepScenarioTest`, and `UpgradeTest` on real processes.

@@ -11,7 +11,10 @@ import java.util.List;
 final class ClockStepPauses {
   private ClockStepPauses() {}
 
-  /** Pauses expiry in every table from {@code startMillis} to {@code endMillis}. {@code scope} has the fields that limit the entries to which the pause applies. */
+  /**
+   * Pauses expiry in every table from {@code startMillis} to {@code endMillis}. {@code scope} has
+   * the fields that limit the entries to which the pause applies.
+   */
   static void addPauses(Metadata metadata, long startMillis, long endMillis, ExpiryPause scope) {
     for (Table table : List.copyOf(metadata.getTables())) {
       // Overlapping pauses would lower a cutoff that servers have already applied.

@@ -250,7 +250,10 @@ public final class ExpiryTime {
     ClockStepPauses.addPauses(
         metadata, startMillis, stepStartMillis, ExpiryPause.newBuilder().setKeysOnly(true).build());
     ClockStepPauses.addPauses(
-        metadata, stepStartMillis, timeMillis, ExpiryPause.newBuilder().setStepEndMillis(stepEndMillis).build());
+        metadata,
+        stepStartMillis,
+        timeMillis,
+        ExpiryPause.newBuilder().setStepEndMillis(stepEndMillis).build());
     earlierStepMillis = 0;
     metadata.setRejectedStepMillis(0);
     metadata.setStepEndExpiryMillis(0);

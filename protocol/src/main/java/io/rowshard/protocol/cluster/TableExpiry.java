@@ -157,7 +157,8 @@ public final class TableExpiry {
         // A snapshot can start before the expiry time has passed the step.
         endMillis = Math.min(endMillis, table.getExpiryPauses(index + 1).getStartMillis());
       }
-      if ((isKey || appliesToCell(pause, cutoffMillis)) && cutoffMillis < endMillis + pause.getLeadMillis()) {
+      if ((isKey || appliesToCell(pause, cutoffMillis))
+          && cutoffMillis < endMillis + pause.getLeadMillis()) {
         cutoffMillis -= Math.max(0, endMillis - pause.getStartMillis());
       }
     }

@@ -145,7 +145,10 @@ public final class WriteCall implements GroupCommitter.Waiter {
    * Like {@link #refuseRemainder}, but gives {@code denial} to every mutation for which {@code
    * denialFinder} returns a reason. Otherwise each would delay the permitted ones by one attempt.
    */
-  void denyMutations(WriteBatch batch, WriteOutcome denial, Function<MutationView, @Nullable String> denialFinder) {
+  void denyMutations(
+      WriteBatch batch,
+      WriteOutcome denial,
+      Function<MutationView, @Nullable String> denialFinder) {
     WriteOutcome outcome = denial.convertForClient(responder.getCallerMaxClusterVersion());
     MutationView view = new MutationView();
     revealsState = true; // A former owner may lack a grant that has returned.

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No answer depends on a gap that no node has measured, until an operator confirms the time. */
 @ForEachSeed
@@ -161,6 +162,30 @@ final class TimeConfirmationScenarioTest {
   @Test
   void failingIncrementsDelayNoPut() {
     restartWithGap(ClusterVersion.LATEST);
+    assertIncrementsDelayNoPut();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A refusal ends its batch, and version 1 has no rejection for this cause",
+      withExceptions = AssertionError.class)
+  void failingIncrementsOfAnOlderClientDelayNoPut() {
+    restartWithGap(ClusterVersion.LATEST);
+    client = OlderClient.create(scenario);
+    assertIncrementsDelayNoPut();
+  }
+
+  @Test
+  void olderClientIsRefusedWithTheCause() {
+    restartWithGap(ClusterVersion.LATEST);
+    client = OlderClient.create(scenario);
+
+    for (var mutation : List.of(createIncrement(1), createPut("old").timestamp(writeMillis))) {
+      assertFailsAtOnce(client.write(mutation), ErrorCode.REFUSED, "rowshard confirm-time");
+    }
+  }
+
+  private void assertIncrementsDelayNoPut() {
     List<CompletableFuture<WriteResult>> increments = new ArrayList<>();
     List<CompletableFuture<WriteResult>> puts = new ArrayList<>();
     for (int index = 0; index < 2_000; index++) {
