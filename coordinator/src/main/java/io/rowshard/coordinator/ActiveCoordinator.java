@@ -262,8 +262,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   }
 
   /** See {@link ServerAdmissions#updateWitnesses}. */
-  List<String> updateWitnesses(List<String> lostServers) {
-    List<String> witnesses = admissions.updateWitnesses(lostServers);
+  List<String> updateWitnesses(List<String> stoppedServers) {
+    List<String> witnesses = admissions.updateWitnesses(stoppedServers);
     finishCall();
     return witnesses;
   }

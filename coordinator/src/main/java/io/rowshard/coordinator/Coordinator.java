@@ -141,12 +141,14 @@ public final class Coordinator {
             AuditLog.recordCall(Methods.ELECTION, request, responder.getCaller());
           }
           ActiveTerm current = activeTerm;
+          List<String> stoppedServers =
+              request.getMachinesAreStopped() ? request.getLostServersList() : List.of();
           responder.respond(
               store.updateElection(request.getLostServersList()).toBuilder()
                   .addAllAwaitedWitnesses(
                       current == null
                           ? List.of()
-                          : current.coordinator().updateWitnesses(request.getLostServersList()))
+                          : current.coordinator().updateWitnesses(stoppedServers))
                   .setReachability(describeReachability())
                   .build());
         });

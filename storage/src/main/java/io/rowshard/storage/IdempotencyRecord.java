@@ -173,7 +173,7 @@ final class IdempotencyRecord {
           ? new Result.Rejected(
               WriteOutcome.REPAIR_PENDING,
               describeKey(mutation)
-                  + " has no event time, and accept-loss may have removed its first use; give it an event time, or repair the range and run 'rowshard finish-repair'")
+                  + " has no event time, and accept-loss may have removed its first use; give it the original time of its event, or repair the range and run 'rowshard finish-repair'")
           : null;
     }
     long limitMillis = Math.max(cutoffMillis, lostKeys.eventTimeMillis());

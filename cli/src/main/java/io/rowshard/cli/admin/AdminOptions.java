@@ -6,9 +6,9 @@ import io.rowshard.client.Admin;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
+import io.rowshard.protocol.proto.ElectionRequest;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,16 +38,18 @@ final class AdminOptions {
     if (failure.getCode() != ErrorCode.TIMEOUT) {
       throw failure;
     }
-    return QuorumReport.fetchReport(clientOptions, List.of()).orElseThrow(() -> failure);
+    return QuorumReport.fetchReport(clientOptions, ElectionRequest.getDefaultInstance()).orElseThrow(() -> failure);
   }
 
   /**
-   * Tells the coordinators not to wait for {@code servers}, until the cluster answers. The winner
-   * of an election may wait for the same servers again, as witnesses.
+   * Tells the coordinators not to wait for the lost servers of {@code request}, until the cluster
+   * answers. The winner of an election may wait for the same servers again, as witnesses.
+   *
+   * @param reportValidator receives each report of a remaining wait, and may throw to end the call
    */
-  void excludeFromElection(List<String> servers) throws IOException {
+  void excludeFromElection(ElectionRequest request, Consumer<QuorumReport> reportValidator) throws IOException {
     for (int attempt = 1; ; attempt++) {
-      QuorumReport.fetchReport(clientOptions, servers);
+      QuorumReport.fetchReport(clientOptions, request).ifPresent(reportValidator);
       try (RowshardClient client = clientOptions.connectWithTimeout(ELECTION_ATTEMPT_TIMEOUT)) {
         client.admin().getClusterStatus();
         return;

@@ -38,14 +38,12 @@ record QuorumReport(List<Member> members) {
   record Member(Address address, String state, @Nullable ElectionStatus status) {}
 
   /**
-   * Queries the coordinators, after telling their running election not to wait for {@code
-   * lostServers}. Returns nothing if they have a quorum and await no witness, or if no bootstrap
-   * server names them.
+   * Sends {@code request} to the coordinators. Returns nothing if they have a quorum and await no
+   * witness, or if no bootstrap server names them.
    */
-  static Optional<QuorumReport> fetchReport(ClientOptions options, List<String> lostServers)
+  static Optional<QuorumReport> fetchReport(ClientOptions options, ElectionRequest request)
       throws IOException {
     TlsCredentials credentials = options.loadCredentials();
-    ElectionRequest request = ElectionRequest.newBuilder().addAllLostServers(lostServers).build();
     List<Member> members = new ArrayList<>();
     try (NettyRuntime runtime = NettyRuntime.create("status", NettyRuntime::halt)) {
       for (Address address : findCoordinators(options.listBootstrapServers(), credentials)) {
@@ -184,7 +182,7 @@ record QuorumReport(List<Member> members) {
     String servers = String.join(" ", listBlockingServers());
     return servers.isEmpty()
         ? "Start coordinator %s.".formatted(downCoordinators)
-        : "Start coordinator %s, or %sthe servers %s. If none can return, run 'rowshard declare-lost %s'."
-            .formatted(downCoordinators, awaitsWitness() ? "one of " : "", servers, servers);
+        : "Start coordinator %s, or %sthe servers %s. If none can return, run 'rowshard declare-lost %s%s'."
+            .formatted(downCoordinators, awaitsWitness() ? "one of " : "", servers, awaitsWitness() ? "--machines-are-stopped " : "", servers);
   }
 }

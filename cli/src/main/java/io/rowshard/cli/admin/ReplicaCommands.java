@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.rowshard.client.Admin;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.TableDescription;
+import io.rowshard.protocol.proto.ElectionRequest;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PendingRepairs;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -84,9 +85,7 @@ public final class ReplicaCommands {
       String names = String.join(", ", servers);
       LossReport report = options.query(admin -> admin.previewReplicaLoss(servers));
       LossReports.printReport(options.output, report, describeRisk(report, names));
-      checkArgument(
-          areMachinesStopped || !report.getNeedsStoppedMachines(),
-          "the silent servers may be a majority; if they are only cut off, they go on acknowledging writes, which are lost; stop their machines, and confirm with --machines-are-stopped --yes");
+      checkStoppedMachines(report.getNeedsStoppedMachines());
       checkArgument(
           isConfirmed, "if the disks of %s cannot be brought back, confirm with --yes", names);
       options.apply(
@@ -95,6 +94,12 @@ public final class ReplicaCommands {
               : admin -> admin.declareReplicasLost(servers),
           "declared the affected replicas on " + names + " lost");
       return ExitCode.OK;
+    }
+
+    private void checkStoppedMachines(boolean mayBeMajority) {
+      checkArgument(
+          areMachinesStopped || !mayBeMajority,
+          "the silent servers may be a majority; if they are only cut off, they go on acknowledging writes, which are lost; stop their machines, and confirm with --machines-are-stopped --yes");
     }
 
     /** Restarted coordinators wait for every live server, unless all coordinators run. */
@@ -117,10 +122,18 @@ public final class ReplicaCommands {
                   ? "the joining servers wait for one of %s to witness them%nif the disk of a coordinator is later rolled back while another is down, their writes may be lost undetected%n"
                   : "the coordinators wait for %s to confirm that their metadata is current%nif the disk of a running coordinator is old, the latest changes of the metadata, and writes that depend on them, may be lost undetected%n",
               String.join(", ", blockingServers));
+      checkStoppedMachines(quorum.awaitsWitness());
       checkArgument(
           isConfirmed,
           "if neither those servers nor the missing coordinator can be brought back, confirm with --yes");
-      options.excludeFromElection(blockingServers);
+      options.excludeFromElection(
+          ElectionRequest.newBuilder()
+              .addAllLostServers(blockingServers)
+              .setMachinesAreStopped(areMachinesStopped)
+              .build(),
+          report ->
+              checkStoppedMachines(
+                  report.awaitsWitness() && blockingServers.containsAll(report.listBlockingServers())));
     }
 
     private Stream<String> findServers(String rack) {

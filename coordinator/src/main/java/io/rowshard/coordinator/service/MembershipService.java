@@ -93,7 +93,7 @@ public final class MembershipService {
     if (directoryOwner != null) {
       responder.fail(
           Code.PERMISSION_DENIED,
-          "the data directory belongs to server %s; mount this server's own directory, or decommission that server first"
+          "the data directory belongs to server %s; mount this server's own directory; if that server has moved to this address, use an empty directory, or decommission it first"
               .formatted(directoryOwner));
       return;
     }

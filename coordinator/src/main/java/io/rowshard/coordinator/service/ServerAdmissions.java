@@ -135,15 +135,15 @@ public final class ServerAdmissions {
 
   /**
    * Returns the client addresses of the servers of which one must answer before any waiting server
-   * is admitted, or none. If they are all among an operator's {@code lostServers}, the waits end.
+   * is admitted, or none. If they are all among an operator's {@code stoppedServers}, the waits end.
    */
-  public List<String> updateWitnesses(List<String> lostServers) {
+  public List<String> updateWitnesses(List<String> stoppedServers) {
     if (admissions.isEmpty()) {
       return List.of();
     }
     List<String> witnesses =
         streamWitnesses().map(server -> server.info.getClientAddress()).toList();
-    if (!lostServers.containsAll(witnesses)) {
+    if (!stoppedServers.containsAll(witnesses)) {
       return witnesses;
     }
     LOG.warn("An operator admits the servers {} without a witness", admissions.keySet());

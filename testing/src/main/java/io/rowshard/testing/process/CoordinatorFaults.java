@@ -1,9 +1,15 @@
 package io.rowshard.testing.process;
 
-import static com.google.common.base.Verify.verify;
-
+import com.google.common.collect.Lists;
 import io.rowshard.cli.LocalNode;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.ElectionRequest;
+import io.rowshard.protocol.rpc.ClusterNetwork;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.NettyRuntime;
 import io.rowshard.testing.history.WorkloadConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +23,8 @@ import java.util.stream.IntStream;
 final class CoordinatorFaults {
   /** Longer than an election and its queries of the servers. */
   private static final Duration ELECTION_OBSERVATION_TIME = Duration.ofSeconds(10);
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   private CoordinatorFaults() {}
 
@@ -93,18 +101,31 @@ final class CoordinatorFaults {
     cluster.waitUntilReady(cluster.getNodes());
   }
 
-  /** Ends the wait of a joining server as an operator would, if its witnesses were destroyed. */
+  /**
+   * Ends the wait of a joining server with the first request of {@code declare-lost}. The whole
+   * command would also give up the replicas of {@code witnesses}, which return later.
+   */
   private static void admitWithoutWitness(
       TestCluster cluster, List<LocalNode> witnesses, LocalNode coordinator) {
     cluster.waitUntilLogged(coordinator, "waits for a witness");
-    List<String> arguments = new ArrayList<>(List.of("declare-lost", "--yes", "--timeout=2s"));
-    witnesses.forEach(witness -> arguments.add(cluster.getAddress(witness)));
-    // Without --machines-are-stopped, the command gives up no replica.
-    CommandResult result = cluster.runCommand(arguments.toArray(String[]::new));
-    verify(
-        result.output().contains("to witness them"),
-        "the command must name the witnesses, but gave %s",
-        result);
+    ElectionRequest request =
+        ElectionRequest.newBuilder()
+            .addAllLostServers(Lists.transform(witnesses, cluster::getAddress))
+            .setMachinesAreStopped(true)
+            .build();
+    try (NettyRuntime runtime = NettyRuntime.create("operator", NettyRuntime::halt)) {
+      runtime
+          .call(
+              () ->
+                  new RpcChannel(
+                          runtime.getEventLoop(),
+                          ClusterNetwork.createForClient(runtime.createNetwork(null)),
+                          coordinator.getAddress())
+                      .call(Methods.ELECTION, request, REQUEST_TIMEOUT.toNanos()))
+          .join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**

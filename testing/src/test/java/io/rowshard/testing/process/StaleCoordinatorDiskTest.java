@@ -38,6 +38,16 @@ final class StaleCoordinatorDiskTest {
       cluster.waitUntilLogged(current, "waits for a witness");
       assertThat(cluster.runCommand("status", "--timeout=1s").output())
           .contains("no live server has witnessed", "rowshard declare-lost");
+      // A command that is refused must not end the wait.
+      CommandResult refusal =
+          cluster.runCommand(
+              Stream.concat(
+                      Stream.of("declare-lost", "--yes", "--timeout=1s"),
+                      oldServers.stream().map(cluster::getAddress))
+                  .toArray(String[]::new));
+      assertThat(current.getLogFile()).content().doesNotContain("without a witness");
+      assertThat(refusal.exitCode()).isEqualTo(2);
+      assertThat(refusal.output()).contains("--machines-are-stopped");
       assertThat(newServers).noneMatch(LocalNode::isReady);
 
       cluster.start(oldServers.get(0));

@@ -16,6 +16,7 @@ import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PendingRepairs;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An increment is repeated after the loss of its run, although a later value includes it. */
 @ForEachSeed
@@ -211,6 +214,75 @@ final class AcceptedLossScenarioTest {
         .returns(WriteStatus.NOT_APPLIED, WriteException::getStatus)
         .hasMessageContaining("repair");
     assertThat(simulation.await(later).getLong("count")).isEqualTo(111);
+  }
+
+  /** The first attempt's outcome holds, whether the next owner reads it from the log or a run. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusalWithALostReplySurvivesAFailoverAndTheEndOfTheRepair(boolean isFlushed) {
+    scenario.save(createIncrement(1));
+    loseRunBeforeIncrement(10);
+    scenario.save(createIncrement(0));
+    AsyncAdmin operator = scenario.observer.getAdmin();
+    scenario.blockReplies();
+    CompletableFuture<WriteResult> refused =
+        scenario.client.write(createIncrementWithoutEventTime(TABLE, "event"));
+    CompletableFuture<WriteResult> later = scenario.client.write(createIncrement(100));
+    simulation.runFor(Duration.ofMillis(200));
+    if (isFlushed) {
+      scenario.flushTable();
+    }
+
+    scenario.crashOwner();
+    simulation.await(operator.listPendingRepairs().thenCompose(operator::finishRepair));
+    scenario.dropRepliesAndHeal();
+
+    WriteException failure = scenario.awaitFailure(refused);
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.REPAIR_PENDING);
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
+    assertThat(simulation.await(later).getLong("count")).isEqualTo(111);
+    assertThat(scenario.save(failure.getMutation()).getLong("count")).isEqualTo(112);
+  }
+
+  @Test
+  void resolveReportsARefusalWhoseReplyWasLost() {
+    scenario.save(createIncrement(1));
+    loseRunBeforeIncrement(10);
+    scenario.save(createIncrement(0));
+    scenario.blockReplies();
+    WriteException failure =
+        scenario.awaitFailure(
+            scenario.client.write(createIncrementWithoutEventTime(TABLE, "event")));
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+
+    scenario.crashOwner();
+    scenario.dropRepliesAndHeal();
+
+    assertThat(simulation.await(scenario.client.resolve(failure)))
+        .isEqualTo(WriteStatus.NOT_APPLIED);
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(11);
+  }
+
+  @Test
+  void repairStaysPendingThroughMovesFailoversAndChangesOfTheTable() {
+    Increment increment = createIncrementWithoutEventTime(TABLE, "event");
+    scenario.save(increment);
+    loseRunBeforeIncrement(10);
+
+    simulation.await(scenario.startMove(scenario.findOtherServer()));
+    assertRepairPending(increment);
+    scenario.cluster.getStore().expireTerm();
+    scenario.getOwner().getMachine().cutPower();
+    assertRepairPending(increment);
+    simulation.await(
+        scenario.getAdmin().alterTable(TABLE, new TableOptions(Duration.ZERO, Duration.ofDays(2))));
+    assertRepairPending(increment);
+
+    finishRepair(listPendingRepairs());
+    simulation.await(
+        scenario.getAdmin().alterTable(TABLE, new TableOptions(Duration.ZERO, Duration.ofDays(3))));
+    assertThat(scenario.save(createIncrementWithoutEventTime(TABLE, "new")).getLong("count"))
+        .isEqualTo(12);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.ElectionRequest;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import java.time.Duration;
@@ -64,6 +65,20 @@ final class AdmissionScenarioTest {
 
     standby.start();
 
+    scenario.simulation.runUntil(() -> added.stream().allMatch(this::isAdmitted));
+  }
+
+  @Test
+  void operatorEndsTheWaitOnlyByAssertingThatAllWitnessesAreStopped() {
+    startCluster(ClusterVersion.LATEST);
+    List<Node> added = replaceWitnesses();
+    assertWaiting(added);
+
+    declareLost(witnesses, /* areMachinesStopped= */ false);
+    declareLost(witnesses.subList(1, witnesses.size()), /* areMachinesStopped= */ true);
+    assertWaiting(added);
+
+    declareLost(witnesses, /* areMachinesStopped= */ true);
     scenario.simulation.runUntil(() -> added.stream().allMatch(this::isAdmitted));
   }
 
@@ -135,6 +150,15 @@ final class AdmissionScenarioTest {
     return Stream.generate(() -> scenario.cluster.addServer(""))
         .limit(witnesses.size() + 1)
         .toList();
+  }
+
+  private void declareLost(List<Node> servers, boolean areMachinesStopped) {
+    scenario.callElection(
+        requireNonNull(scenario.cluster.findActiveCoordinator()),
+        ElectionRequest.newBuilder()
+            .addAllLostServers(servers.stream().map(SimulatedCluster::getClientAddress).toList())
+            .setMachinesAreStopped(areMachinesStopped)
+            .build());
   }
 
   private void assertWaiting(List<Node> servers) {

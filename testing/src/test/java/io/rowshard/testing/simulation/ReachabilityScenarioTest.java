@@ -39,16 +39,7 @@ final class ReachabilityScenarioTest {
   }
 
   private int countCallingServers(Node coordinator) {
-    RpcChannel channel =
-        new RpcChannel(
-            scenario.observerProcess,
-            ClusterNetwork.createForClient(scenario.observerProcess.getNetwork()),
-            coordinator.getMachine().getAddress(SimulatedCluster.COORDINATOR_PORT));
-    return scenario
-        .simulation
-        .await(
-            channel.call(
-                Methods.ELECTION, ElectionRequest.getDefaultInstance(), SECONDS.toNanos(5)))
+    return scenario.callElection(coordinator, ElectionRequest.getDefaultInstance())
         .getReachability()
         .getCallingServerCount();
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rowshard.client.Append;
@@ -21,6 +22,8 @@ import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.client.WriteRequest;
+import io.rowshard.protocol.proto.ElectionRequest;
+import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
@@ -321,7 +324,17 @@ final class Scenario {
   }
 
   RpcChannel openChannel(Node server) {
-    Address address = Address.parse(SimulatedCluster.getClientAddress(server));
+    return openChannel(Address.parse(SimulatedCluster.getClientAddress(server)));
+  }
+
+  @CanIgnoreReturnValue
+  ElectionStatus callElection(Node coordinator, ElectionRequest request) {
+    return simulation.await(
+        openChannel(coordinator.getMachine().getAddress(SimulatedCluster.COORDINATOR_PORT))
+            .call(Methods.ELECTION, request, Duration.ofSeconds(5).toNanos()));
+  }
+
+  private RpcChannel openChannel(Address address) {
     return new RpcChannel(
         observerProcess, ClusterNetwork.createForClient(observerProcess.getNetwork()), address);
   }
