@@ -166,6 +166,10 @@ final class AcceptedLossScenarioTest {
 
     assertThat(scenario.awaitFailure(write).getStatus()).isEqualTo(WriteStatus.UNKNOWN);
     assertKeyExpired(increment);
+    assertRepairPending(createIncrementWithoutEventTime(TABLE, "event"));
+    assertThat(simulation.await(scenario.getAdmin().listAcceptedLosses()))
+        .singleElement()
+        .satisfies(report -> assertThat(report.getWindow().getStartMillis()).isPositive());
     assertThat(scenario.save(createIncrement(100)).getLong("count")).isEqualTo(111);
   }
 

@@ -324,12 +324,18 @@ class LogLeaseScenarioTest {
     assertThat(simulation.await(admin.listAcceptedLosses())).hasSize(1);
     assertThat(StatusReport.create(simulation.await(admin.getClusterStatus())).problems())
         .contains("6 servers ran after they were declared as stopped");
+    simulation.await(admin.startPurge(Scenario.TABLE));
+    CompletableFuture<?> purge = admin.finishPurge(Scenario.TABLE, progress -> {});
+    simulation.runFor(GARBAGE_WAIT);
+    assertThat(purge).isNotDone();
+    assertThat(replicaCount.getAsLong()).isGreaterThanOrEqualTo(3);
 
     simulation.await(admin.finishRepair(repairs));
 
     assertThat(simulation.await(admin.listPendingRepairs()).getServersList()).isEmpty();
     simulation.runFor(GARBAGE_WAIT);
     assertThat(replicaCount.getAsLong()).isZero();
+    simulation.await(purge);
   }
 
   @Test
