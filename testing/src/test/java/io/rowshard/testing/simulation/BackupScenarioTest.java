@@ -3,6 +3,7 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -16,6 +17,7 @@ import io.rowshard.backup.BackupSummary;
 import io.rowshard.backup.ClusterCalls;
 import io.rowshard.backup.RestoreJob;
 import io.rowshard.backup.TransferJob;
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
 import io.rowshard.client.RestoreOption;
@@ -133,6 +135,39 @@ class BackupScenarioTest {
     awaitJob(createRestoreJob("first", ""));
 
     verifyTable(TABLE);
+  }
+
+  @Test
+  void restoredTableNeedsARepairOnlyIfItsSnapshotDid() throws IOException {
+    startCluster(5);
+    fillSource(1);
+    scenario.simulation.runFor(Duration.ofSeconds(2)); // The manifest is committed.
+    OpenBugSteps steps = new OpenBugSteps(scenario);
+    steps.stopServers(scenario.cluster.getServers());
+    steps.deleteReplicas(
+        scenario.cluster.getMetadata().getRanges().stream()
+            .flatMap(range -> OpenBugSteps.listRunFileIds(range).stream())
+            .collect(toSet()));
+    scenario.cluster.getServers().forEach(Node::start);
+    scenario.simulation.runFor(Duration.ofSeconds(5));
+    AsyncAdmin source = scenario.getAdmin();
+    scenario.simulation.await(source.findDataLoss().thenCompose(source::acceptDataLoss));
+    createSnapshot("unrepaired");
+    scenario.simulation.await(source.listPendingRepairs().thenCompose(source::finishRepair));
+    createSnapshot("repaired");
+    awaitJob(createBackupJob("unrepaired"));
+    awaitJob(createBackupJob("repaired"));
+    startCluster(3);
+    scenario.simulation.runFor(Duration.ofSeconds(30)); // Its clocks pass the snapshots' time.
+
+    awaitJob(createRestoreJob("unrepaired", ""));
+    awaitJob(createRestoreJob("repaired", "-repaired"));
+
+    Function<String, Increment> createReplay =
+        table -> new Increment(table, getRowKey(0)).add("count", 1).idempotencyKey(toBytes("lost"));
+    assertThat(scenario.awaitFailure(scenario.client.write(createReplay.apply(TABLE))).getCode())
+        .isEqualTo(ErrorCode.REPAIR_PENDING);
+    assertThat(scenario.save(createReplay.apply(TABLE + "-repaired")).getLong("count")).isOne();
   }
 
   @Test
