@@ -28,7 +28,7 @@ registration. By induction, whenever any server has acted beyond a version, a se
 - A retry, a restart or a new term sees the waiting server as live, so its registration stores the flag `unwitnessed`.
 - A watch carries the durable version, because the highest received one can precede its sync.
 - The health policy ignores waiting servers. Otherwise three of them would let it evict every witness, and the rule for a cluster's first server would then admit them.
-- A waiting server accepts no client, so `declare-lost` ends the wait through the coordinators' `Election` call. That covers only the servers that wait at that moment.
+- A waiting server accepts no client, so `declare-lost` ends the wait through the coordinators' `Election` call. That covers only the servers that wait at that moment. It needs `--machines-are-stopped`: a first version ended the wait with `--yes` alone, and the command was then refused for its silent majority.
 - Rejected: registering a server as live only after the witness. Metadata between the two steps would not name it as live, and no witness would know the second step.
 
 A server now waits while one coordinator and all live servers are down. A rollback of the witness too remains a limit.

@@ -38,7 +38,8 @@ final class AdminOptions {
     if (failure.getCode() != ErrorCode.TIMEOUT) {
       throw failure;
     }
-    return QuorumReport.fetchReport(clientOptions, ElectionRequest.getDefaultInstance()).orElseThrow(() -> failure);
+    return QuorumReport.fetchReport(clientOptions, ElectionRequest.getDefaultInstance())
+        .orElseThrow(() -> failure);
   }
 
   /**
@@ -47,7 +48,8 @@ final class AdminOptions {
    *
    * @param reportValidator receives each report of a remaining wait, and may throw to end the call
    */
-  void excludeFromElection(ElectionRequest request, Consumer<QuorumReport> reportValidator) throws IOException {
+  void excludeFromElection(ElectionRequest request, Consumer<QuorumReport> reportValidator)
+      throws IOException {
     for (int attempt = 1; ; attempt++) {
       QuorumReport.fetchReport(clientOptions, request).ifPresent(reportValidator);
       try (RowshardClient client = clientOptions.connectWithTimeout(ELECTION_ATTEMPT_TIMEOUT)) {

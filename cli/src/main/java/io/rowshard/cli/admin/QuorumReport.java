@@ -183,6 +183,11 @@ record QuorumReport(List<Member> members) {
     return servers.isEmpty()
         ? "Start coordinator %s.".formatted(downCoordinators)
         : "Start coordinator %s, or %sthe servers %s. If none can return, run 'rowshard declare-lost %s%s'."
-            .formatted(downCoordinators, awaitsWitness() ? "one of " : "", servers, awaitsWitness() ? "--machines-are-stopped " : "", servers);
+            .formatted(
+                downCoordinators,
+                awaitsWitness() ? "one of " : "",
+                servers,
+                awaitsWitness() ? "--machines-are-stopped " : "",
+                servers);
   }
 }

@@ -133,7 +133,8 @@ public final class ReplicaCommands {
               .build(),
           report ->
               checkStoppedMachines(
-                  report.awaitsWitness() && blockingServers.containsAll(report.listBlockingServers())));
+                  report.awaitsWitness()
+                      && blockingServers.containsAll(report.listBlockingServers())));
     }
 
     private Stream<String> findServers(String rack) {

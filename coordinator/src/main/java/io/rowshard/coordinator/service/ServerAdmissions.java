@@ -135,7 +135,8 @@ public final class ServerAdmissions {
 
   /**
    * Returns the client addresses of the servers of which one must answer before any waiting server
-   * is admitted, or none. If they are all among an operator's {@code stoppedServers}, the waits end.
+   * is admitted, or none. If they are all among an operator's {@code stoppedServers}, the waits
+   * end.
    */
   public List<String> updateWitnesses(List<String> stoppedServers) {
     if (admissions.isEmpty()) {

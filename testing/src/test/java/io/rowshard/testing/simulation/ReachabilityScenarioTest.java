@@ -1,13 +1,9 @@
 package io.rowshard.testing.simulation;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.ElectionRequest;
-import io.rowshard.protocol.rpc.ClusterNetwork;
-import io.rowshard.protocol.rpc.RpcChannel;
 import java.time.Duration;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
@@ -39,7 +35,8 @@ final class ReachabilityScenarioTest {
   }
 
   private int countCallingServers(Node coordinator) {
-    return scenario.callElection(coordinator, ElectionRequest.getDefaultInstance())
+    return scenario
+        .callElection(coordinator, ElectionRequest.getDefaultInstance())
         .getReachability()
         .getCallingServerCount();
   }
