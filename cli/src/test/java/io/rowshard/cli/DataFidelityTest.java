@@ -200,6 +200,31 @@ final class DataFidelityTest {
         .isEqualTo("imported 1 rows\n");
   }
 
+  @Test
+  void missingFileIsReportedWithItsCause() {
+    Path file = directory.resolve("missing.csv");
+
+    assertThat(expectExitCode(1, "import", table, file).error())
+        .contains(file.toString(), "no such file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void exportWithTheHeadersNamesAsKeysAndValuesNeedsNoFlag(String format) throws IOException {
+    expectExitCode(0, "put", table, "key", "n=n");
+    expectExitCode(0, "put", table, "KEY", "n=key");
+    expectExitCode(0, "put", table, "_rowshard", "n=first=true&timestamp=5");
+    String export = expectExitCode(0, "export", table, "-", "--format=" + format).output();
+    Path file = Files.writeString(directory.resolve(table + "." + format), export);
+    String target = table + "-copy";
+    expectExitCode(0, "table", "create", target);
+
+    expectExitCode(0, "import", target, file);
+
+    assertThat(expectExitCode(0, "export", target, "-", "--format=" + format).output())
+        .isEqualTo(export);
+  }
+
   @ParameterizedTest
   @CsvSource({"csv,--columns=a", "csv,--raw", "jsonl,--columns=a"})
   void emptyExportIsImported(String format, String flag) {

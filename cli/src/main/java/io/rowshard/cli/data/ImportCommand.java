@@ -15,6 +15,7 @@ import java.io.PushbackInputStream;
 import java.io.Writer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,6 +72,8 @@ public final class ImportCommand extends FileCommand {
     Path rejects = getRejectsFile(options.getFormat());
     try (BufferedReader source = openSource()) {
       return importRecords(createReader(source, output.getErrorWriter()), rejects);
+    } catch (FileSystemException e) {
+      throw e; // Its message is only a path, and the caller derives the cause from its type.
     } catch (IOException e) {
       String cause =
           e instanceof CharacterCodingException

@@ -133,7 +133,8 @@ public final class WriteCommands {
         names = "--event-time",
         paramLabel = "TIME",
         converter = TimestampConverter.class,
-        description = "Fails the command if the table may no longer remember the idempotency key.")
+        description =
+            "Fails the command if the table may no longer remember the idempotency key, or if that key was used with another event time.")
     private @Nullable Long eventTimeMillis;
 
     @Override

@@ -206,8 +206,6 @@ final class TableCommands {
     Table table = getLiveTable(command.getTableId());
     String name = command.getClientName();
     requireValid(!name.isEmpty(), "client_name must not be empty");
-    requireValid(
-        command.getWrite() || !command.getUpdate(), "the grant 'update' also needs 'write'");
     if (command.getRevokesUpdate()) {
       metadata.getClusterVersion().checkEnabled(Feature.UPDATE_GRANT);
     }

@@ -834,6 +834,10 @@ public final class AsyncAdmin {
           change.accept(permissions);
           boolean hasUpdate = permissions.contains(Permission.UPDATE);
           boolean hasWrite = permissions.contains(Permission.WRITE);
+          if (hasUpdate && !hasWrite) {
+            // A coordinator would confirm this command without granting anything.
+            throw new RpcException(Code.INVALID_ARGUMENT, "the grant 'update' also needs 'write'");
+          }
           return AdminRequest.newBuilder()
               .setSetGrant(
                   AdminRequest.SetGrant.newBuilder()
