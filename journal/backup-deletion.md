@@ -23,11 +23,17 @@ Pruning the oldest backup claims runs that the table has long since merged away,
   which is what the manual had asked for.
 - A deletion of a backup that is still running removes its claim. The backup therefore lists its parts once more after it has stored its manifest, and repairs what is missing.
   If it crashes just then, its own manifest can lack parts, which `verify` reports.
+- S3 answers a conditional creation with status 409 during another request for that name, such as its own first attempt. A refused claim is therefore read back before it counts as stored.
 - S3 deletions are not retried, because a late first attempt could follow a new upload. A failure leaves the claim.
 
 ## Evidence
 
 `BackupDeletionTest` runs the real classes on a store in memory, with 1,500 seeded interleavings of single steps, kills, and listings that omit whatever they may.
+
+Removing or reordering one step at a time gave 15 mutants, of which five passed those tests. Three of them now fail: a manifest stored without a prior listing, a listing before the check for deletions, and uploads
+during a deletion. The second needs four exact switches, so a test enumerates them. No damage is known from the other two: deleting the manifest before the claim, and ignoring the deleted name in the second read.
+
+On real processes, 31 rounds killed or paused a deletion or a backup beside the other, with 3,000 extra parts each. Every surviving backup verified, and no file leaked.
 
 ## Not tested
 

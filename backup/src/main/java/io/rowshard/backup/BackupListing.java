@@ -33,12 +33,15 @@ public record BackupListing(String snapshotName, State state, @Nullable BackupSu
   public static List<BackupListing> listBackups(BackupRepository repository) throws IOException {
     Map<String, BackupListing> backups = new TreeMap<>();
     RunClaims claims = new RunClaims(repository);
-    addClaims(backups, claims.readDeletionClaims(), State.DELETING);
+    Map<String, RunClaim> deletions = claims.readDeletionClaims();
+    addClaims(backups, deletions, State.DELETING);
     addClaims(backups, claims.readBackupClaims(), State.CREATING);
     for (String name : repository.listSnapshotNames()) {
       try {
         BackupManifest manifest = repository.findManifest(name);
-        if (manifest != null) {
+        if (manifest != null && isBeingDeleted(name, manifest, deletions)) {
+          backups.put(name, new BackupListing(name, State.DELETING, null));
+        } else if (manifest != null) {
           BackupSummary summary = BackupSummary.summarizeManifest(manifest, 0);
           backups.put(name, new BackupListing(name, State.COMPLETE, summary));
         }
@@ -54,6 +57,14 @@ public record BackupListing(String snapshotName, State state, @Nullable BackupSu
             Comparator.comparing(
                 backup -> backup.summary == null ? Instant.MAX : backup.summary.snapshotTime()))
         .toList();
+  }
+
+  /** The name alone does not decide, because an earlier backup may have had it. */
+  private static boolean isBeingDeleted(
+      String snapshotName, BackupManifest manifest, Map<String, RunClaim> deletions) {
+    return deletions.values().stream()
+        .filter(deletion -> deletion.getSnapshotName().equals(snapshotName))
+        .anyMatch(deletion -> RunClaims.claimsAnyRun(deletion, manifest));
   }
 
   private static void addClaims(

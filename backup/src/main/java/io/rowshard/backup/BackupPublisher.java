@@ -43,9 +43,8 @@ final class BackupPublisher {
   /** A deletion may remove a claimed run at any later time, even after a new upload. */
   private static void checkNoDeletion(BackupRepository repository, BackupManifest manifest)
       throws IOException {
-    Set<String> runNames = Set.copyOf(RunClaims.listRunNames(manifest));
     for (RunClaim deletion : new RunClaims(repository).readDeletionClaims().values()) {
-      if (deletion.getRunNamesList().stream().anyMatch(runNames::contains)) {
+      if (RunClaims.claimsAnyRun(deletion, manifest)) {
         throw new RpcException(
             Code.UNAVAILABLE,
             "the deletion of backup '%s' removes files that this backup needs; if it was interrupted, repeat `backup delete` with --other-deletes-are-stopped"

@@ -4,11 +4,15 @@ import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.protocol.proto.BackupManifest;
 import io.rowshard.protocol.proto.RunClaim;
+import io.rowshard.protocol.rpc.RpcException;
+import io.rowshard.protocol.rpc.RpcException.Code;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -35,6 +39,10 @@ final class RunClaims {
         .toList();
   }
 
+  static boolean claimsAnyRun(RunClaim claim, BackupManifest manifest) {
+    return !Collections.disjoint(Set.copyOf(listRunNames(manifest)), claim.getRunNamesList());
+  }
+
   /**
    * The claim remains until its backup is deleted, so a backup needs no permission to delete. A
    * command that resumes the backup finds the same file.
@@ -59,7 +67,12 @@ final class RunClaims {
   @CanIgnoreReturnValue
   private String storeClaim(String baseName, RunClaim claim) throws IOException {
     String name = BackupRepository.MANIFEST_DIRECTORY + "/" + baseName;
-    var unused = repository.createFile(name, claim);
+    // S3 also refuses a creation during another request for that name, which may yet fail.
+    if (!repository.createFile(name, claim)
+        && repository.findFile(name, RunClaim.parser()) == null) {
+      throw new RpcException(
+          Code.UNAVAILABLE, "the creation of " + name + " conflicted with another request");
+    }
     return name;
   }
 

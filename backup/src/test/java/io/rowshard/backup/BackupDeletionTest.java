@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -110,13 +111,102 @@ final class BackupDeletionTest {
     }
   }
 
+  /** Random schedules rarely place a deletion around both the manifest and the last listing. */
+  @Test
+  void completionDetectsADeletionInEveryScheduleOfFourSwitches() throws IOException {
+    for (int first = 0; first <= 8; first++) {
+      for (int deletionStepCount = 0; deletionStepCount <= 32; deletionStepCount++) {
+        for (int second = 0; first + second <= 12; second++) {
+          store = new InterleavedStore();
+          createBackup("first");
+          store.files.remove("snapshots/first.manifest");
+          AtomicBoolean isCompleted = new AtomicBoolean();
+          store.addCommand((repository, call) -> isCompleted.set(tryCompletion(repository)));
+          store.addCommand((repository, call) -> deleteIfPresent(repository, "first"));
+
+          store.runSteps(0, first);
+          store.runSteps(1, deletionStepCount);
+          store.runSteps(0, second);
+          store.runSteps(1, Integer.MAX_VALUE);
+          store.runSteps(0, Integer.MAX_VALUE);
+
+          assertThat(isCompleted.get() && isDamaged("first"))
+              .as("step counts %d, %d, %d", first, deletionStepCount, second)
+              .isFalse();
+        }
+      }
+    }
+  }
+
+  @Test
+  void backupWithMissingPartsStoresNoManifest() throws IOException {
+    store.runCommand((repository, call) -> assertThat(tryCompletion(repository)).isFalse());
+
+    assertThat(hasManifest("first")).isFalse();
+  }
+
+  /** Release 0.2.0 stored no claims. */
+  @Test
+  void backupWithoutAClaimKeepsItsParts() throws IOException {
+    createBackup("first");
+    createBackup("second");
+    store.files.keySet().removeIf(name -> name.endsWith(".claim"));
+
+    store.runCommand((repository, call) -> deleteIfPresent(repository, "first"));
+
+    assertThat(listStates()).isEqualTo(Map.of("second", State.COMPLETE));
+    assertThat(isDamaged("second")).isFalse();
+  }
+
+  @Test
+  void deletionWhoseClaimWasNotStoredRemovesNothing() throws IOException {
+    createBackup("first");
+    Set<String> names = Set.copyOf(store.files.keySet());
+    store.hasCreationConflicts = true;
+
+    assertThatThrownBy(
+            () -> store.runCommand((repository, call) -> deleteIfPresent(repository, "first")))
+        .hasMessageContaining("conflicted with another request");
+
+    assertThat(store.files.keySet()).isEqualTo(names);
+  }
+
+  @Test
+  void backupIsListedAsDeletingOnceItsRunsAreClaimed() throws IOException {
+    createBackup("first");
+    createBackup("second");
+
+    claimForDeletion("first", 1);
+    // This claim is of an earlier backup of that name, which had other runs.
+    claimForDeletion("second", 9);
+
+    assertThat(listStates()).isEqualTo(Map.of("first", State.DELETING, "second", State.COMPLETE));
+  }
+
+  @Test
+  void damagedClaimStopsDeletionsUntilItIsRemoved() throws IOException {
+    createBackup("second");
+    String claimName =
+        store.files.keySet().stream().filter(name -> name.endsWith(".claim")).findAny().get();
+    store.files.get(claimName)[3] ^= 1;
+    createBackup("first");
+
+    assertThatThrownBy(
+            () -> store.runCommand((repository, call) -> deleteIfPresent(repository, "first")))
+        .hasMessageContaining(claimName + " has a wrong checksum");
+    assertThat(hasManifest("first")).isTrue();
+
+    store.files.remove(claimName);
+    store.runCommand((repository, call) -> deleteIfPresent(repository, "first"));
+    assertThat(listStates()).isEqualTo(Map.of("second", State.COMPLETE));
+    assertThat(isDamaged("second")).isFalse();
+  }
+
   @Test
   void interruptedDeletionBlocksOnlyBackupsOfItsRunsUntilItIsReleased() throws IOException {
     createBackup("first");
     createBackup("second");
-    List<String> runNames = RunClaims.listRunNames(createManifest(1));
-    store.runCommand(
-        (repository, call) -> new RunClaims(repository).claimForDeletion("first", runNames));
+    claimForDeletion("first", 1);
 
     store.runCommand(
         (repository, call) -> {
@@ -124,6 +214,7 @@ final class BackupDeletionTest {
               .isEqualTo(new BackupDeletion.Summary(2, PART_BYTES + 1, 1));
           assertThat(tryBackup(repository, call, "second")).isTrue();
           assertThat(tryBackup(repository, call, "third")).isFalse();
+          assertThat(store.files.keySet()).filteredOn(RunParts::isPartName).hasSize(4);
           assertThat(listStates())
               .isEqualTo(
                   Map.of(
@@ -151,6 +242,22 @@ final class BackupDeletionTest {
     store.runCommand((repository, call) -> deleteIfPresent(repository, "second"));
     assertThat(listStates()).isEqualTo(Map.of("first", State.COMPLETE));
     assertThat(isDamaged("first")).isFalse();
+  }
+
+  private void claimForDeletion(String name, long fileId) throws IOException {
+    List<String> runNames = RunClaims.listRunNames(createManifest(fileId));
+    store.runCommand(
+        (repository, call) -> new RunClaims(repository).claimForDeletion(name, runNames));
+  }
+
+  private static boolean tryCompletion(BackupRepository repository) throws IOException {
+    try {
+      new BackupPublisher("first").completeBackup(repository, MANIFESTS.get("first"));
+      return true;
+    } catch (RpcException e) {
+      assertThat(e.getCode()).isEqualTo(RpcException.Code.UNAVAILABLE);
+      return false;
+    }
   }
 
   private Map<String, State> listStates() throws IOException {

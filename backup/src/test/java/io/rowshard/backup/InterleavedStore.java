@@ -17,6 +17,10 @@ final class InterleavedStore {
   }
 
   final Map<String, byte[]> files = new TreeMap<>();
+
+  /** Makes creations fail without effect, as S3's status 409 does during a concurrent request. */
+  boolean hasCreationConflicts;
+
   private final List<CommandThread> threads = new ArrayList<>();
   private final Semaphore stepEnded = new Semaphore(0);
 
@@ -52,6 +56,14 @@ final class InterleavedStore {
         thread.isKilled = true;
         thread.permit.release();
       }
+    }
+  }
+
+  /** Runs the command at {@code commandIndex} alone. */
+  void runSteps(int commandIndex, int maxStepCount) {
+    CommandThread thread = threads.get(commandIndex);
+    for (int index = 0; index < maxStepCount && !thread.hasEnded; index++) {
+      runStep(thread);
     }
   }
 
@@ -113,7 +125,7 @@ final class InterleavedStore {
     @Override
     public boolean createObject(String name) throws IOException {
       beforeStep.run();
-      return files.putIfAbsent(name, call.getContent()) == null;
+      return !hasCreationConflicts && files.putIfAbsent(name, call.getContent()) == null;
     }
 
     @Override
