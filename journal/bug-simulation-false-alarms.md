@@ -14,4 +14,4 @@ if the disks that it filled leave one rack with space. Skipping the check in tha
 
 **Tests.** `ClientPauseScenarioTest` and `FaultIsolationScenarioTest`, which also requires that an unexplained refusal is reported.
 
-**Still reported.** If the second of three racks is full and the third is cut off from the other servers, writes stall for 10 s in a scripted run. That stall is real, so the check keeps it. No random seed has shown it.
+**Still reported.** If the second of three racks is full and the third is cut off from the other servers, writes stall for 10 s in a scripted run. That stall is real, so the check keeps it. No random seed has shown it. `FaultIsolationScenarioTest` has an expected failure for it.

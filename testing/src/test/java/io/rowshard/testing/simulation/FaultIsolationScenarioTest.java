@@ -1,10 +1,12 @@
 package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.IsolationChecker.TARGET_LATENCY;
+import static io.rowshard.testing.simulation.LastingFault.CUT_OFF_FROM_SERVERS;
 import static io.rowshard.testing.simulation.LastingFault.FULL_DISK;
 import static io.rowshard.testing.simulation.LastingFault.PAUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.segment.SegmentConfig;
@@ -66,6 +68,27 @@ final class FaultIsolationScenarioTest {
       Duration latency = measureHealthyLatency(scenario, PAUSED, PAUSED);
 
       assertSoftly(softly -> softly.assertThat(latency).isLessThanOrEqualTo(TARGET_LATENCY));
+    }
+  }
+
+  /** About half of the seeds stall. */
+  @Test
+  @ExpectedToFail(
+      value = "Writes stall for about 10 s; the cause is not established",
+      withExceptions = MultipleFailuresError.class)
+  void otherRangesDoNotStallWhileOneRackIsFullAndAnotherIsCutOff() {
+    for (int index = 0; index < 100; index++) {
+      Scenario scenario = new Scenario(100 * seed + index, UNEVEN_RACKS);
+
+      Throwable violation =
+          catchThrowable(() -> measureHealthyLatency(scenario, FULL_DISK, CUT_OFF_FROM_SERVERS));
+
+      if (violation != null) {
+        assertThat(violation)
+            .hasMessageContaining(Kind.HEALTHY_RANGE_STALLED.name())
+            .hasMessageFindingMatch("latency=PT([4-9]|1[01])[.\\d]*S failure=null");
+      }
+      assertSoftly(softly -> softly.assertThat(violation).isNull());
     }
   }
 
