@@ -177,7 +177,7 @@ final class ActionBatch {
   private Supplier<CompletableFuture<Outcome>> prepareGraphWrite(Write write) {
     JanusGraphWrites.checkLimits(write.converted());
     List<Write> parts =
-        JanusGraphWrites.splitMutation(write.converted(), call.splitsGraphWrites()).stream()
+        JanusGraphWrites.splitMutation(write.converted()).stream()
             .map(part -> new Write(part, write.resultColumns()))
             .toList();
     return parts.size() == 1

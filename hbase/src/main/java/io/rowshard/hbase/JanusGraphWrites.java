@@ -20,10 +20,9 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
- * Converts the writes of a table with JanusGraph's families. JanusGraph needs that a delete hides
- * an older put which arrives later, and that no row of a commit is refused for its size. Family
- * names do not prove that a program can do without a row's atomicity, so only a setting permits
- * parts.
+ * Converts the writes of a table with JanusGraph's families. JanusGraph stores an edge in two rows,
+ * so it does not rely on a row's atomicity. It needs instead that no row of a commit is refused for
+ * its size, and that a delete hides an older put which arrives later.
  */
 final class JanusGraphWrites {
   private static final ImmutableSet<String> LONG_FAMILIES =
@@ -104,10 +103,8 @@ final class JanusGraphWrites {
    * limits of one. Only the kinds that JanusGraph writes change: a put with timestamps, and a
    * delete of named columns up to a timestamp. The first part has the highest timestamp, so that a
    * server that refuses any part refuses the first.
-   *
-   * @throws IllegalArgumentException if it needs parts and {@code allowsParts} is false
    */
-  static List<Mutation> splitMutation(Mutation mutation, boolean allowsParts) {
+  static List<Mutation> splitMutation(Mutation mutation) {
     if (!(mutation instanceof Put put && put.hasTimestamps()) && !isColumnDelete(mutation)) {
       return List.of(mutation);
     }
@@ -116,13 +113,6 @@ final class JanusGraphWrites {
     int columnCount = mutation.getColumnCount();
     for (int startIndex = 0, endIndex; startIndex < columnCount; startIndex = endIndex) {
       endIndex = findPartEnd(mutation, startIndex);
-      checkArgument(
-          allowsParts || endIndex == columnCount,
-          "a put or delete of %s cells exceeds the %s cells or %s bytes of an atomic mutation; no action of its batch was sent. For JanusGraph, set %s=true, which writes it in parts",
-          columnCount,
-          Limits.MAX_EVALUATED_COLUMN_COUNT,
-          Limits.MAX_MUTATION_BYTES,
-          RowshardConnection.SPLIT_GRAPH_WRITES_KEY);
       Mutation part =
           new RowMutations(mutation.getTable(), mutation.getRowKey())
               .add(copyColumns(mutation, startIndex, endIndex))

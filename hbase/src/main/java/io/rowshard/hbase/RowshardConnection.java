@@ -44,12 +44,6 @@ public final class RowshardConnection implements Connection {
   /** Optional: the longest wait of a row in a {@link BufferedMutator}, in milliseconds. */
   public static final String LINGER_KEY = "rowshard.mutator.linger.ms";
 
-  /**
-   * Whether a put or delete above the limits of a mutation is written in parts, which are not
-   * atomic together, in a table with JanusGraph's families. By default it is refused.
-   */
-  public static final String SPLIT_GRAPH_WRITES_KEY = "rowshard.janusgraph.split.writes";
-
   /** Not a class literal, because each release of HBase can load only one of the two. */
   private static final String REGISTRY_CLASS_NAME =
       VersionInfo.getVersion().startsWith("2.2.")

@@ -48,10 +48,6 @@ final class TableCall {
     return context.maxCellBytes();
   }
 
-  boolean splitsGraphWrites() {
-    return context.configuration().getBoolean(RowshardConnection.SPLIT_GRAPH_WRITES_KEY, false);
-  }
-
   /**
    * Throws if the table has no descriptor. HBase's Thrift server and shell pass a name without a
    * colon as a family with an empty qualifier, and such a table may have a column of that name.

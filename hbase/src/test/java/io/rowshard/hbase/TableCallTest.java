@@ -92,7 +92,6 @@ final class TableCallTest {
   @TempDir static Path directory;
   private static LocalCluster cluster;
   private static Connection connection;
-  private static Connection graphConnection;
   private static AsyncConnection asyncConnection;
   private static int tableCount;
 
@@ -105,9 +104,6 @@ final class TableCallTest {
             .build();
     cluster.start();
     connection = ConnectionFactory.createConnection(createConfiguration());
-    Configuration graphConfiguration = createConfiguration();
-    graphConfiguration.setBoolean(RowshardConnection.SPLIT_GRAPH_WRITES_KEY, true);
-    graphConnection = ConnectionFactory.createConnection(graphConfiguration);
     asyncConnection = ConnectionFactory.createAsyncConnection(createConfiguration()).join();
   }
 
@@ -115,7 +111,6 @@ final class TableCallTest {
   static void stopCluster() throws IOException {
     try (LocalCluster unusedCluster = cluster;
         Connection unusedConnection = connection;
-        Connection unusedGraphConnection = graphConnection;
         AsyncConnection unusedAsyncConnection = asyncConnection) {
       // Closes whichever were opened.
     }
@@ -763,23 +758,10 @@ final class TableCallTest {
     assertThat(table.exists(new Get(KEY))).isFalse();
   }
 
-  @Test
-  void familyNamesAloneDoNotSplitAWrite() throws IOException {
-    TableName name = createGraphTable().getName();
-    Put large = new Put(KEY);
-    IntStream.range(0, 70_000).forEach(index -> large.addColumn(FAMILY, toBytes(index), 1, KEY));
-    Put small = new Put(QUALIFIER).addColumn(FAMILY, QUALIFIER, 1, KEY);
-
-    assertThatThrownBy(() -> connection.getTable(name).batch(List.of(small, large), new Object[2]))
-        .hasMessageContaining(RowshardConnection.SPLIT_GRAPH_WRITES_KEY + "=true");
-
-    assertThat(connection.getTable(name).getScanner(new Scan())).isEmpty();
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {65_535, 1_000})
   void graphPutWithinTheLimitsOfAMutationIsOneMutation(int cellCount) throws IOException {
-    Table table = connection.getTable(createGraphTable().getName());
+    Table table = createGraphTable();
     Put put = new Put(KEY);
     byte[] value = new byte[(16 << 20) / cellCount - 50];
     IntStream.range(0, cellCount).forEach(index -> put.addColumn(FAMILY, toBytes(index), 1, value));
@@ -800,7 +782,7 @@ final class TableCallTest {
 
     Put later = new Put(KEY).addColumn(FAMILY, toBytes(69_999), 1, QUALIFIER);
 
-    graphConnection.getTable(name).put(List.of(put, later));
+    connection.getTable(name).put(List.of(put, later));
 
     assertThat(connection.getTable(name).get(new Get(KEY)).getValue(FAMILY, toBytes(69_999)))
         .isEqualTo(QUALIFIER);
@@ -956,7 +938,7 @@ final class TableCallTest {
     connection
         .getAdmin()
         .createTable(TableDescriptorBuilder.newBuilder(name).setColumnFamilies(families).build());
-    return graphConnection.getTable(name);
+    return connection.getTable(name);
   }
 
   private static Configuration createConfiguration() {
