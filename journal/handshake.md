@@ -27,8 +27,9 @@ The connections stayed healthy, so they were never opened again, and 40% of the 
 | Each end names itself, and the caller compares | The wrong node would have served the requests that follow the handshake. Not built. |
 | The caller names the address that it dialed, and the receiver decides (chosen) | No caller changed. Only bootstrap addresses are exempt, until the map lists them. |
 
-The failure counts as unreachable and not as refused, because a refusal evicts a server at once. Coordinators refuse only each other's addresses, since
-the manual never required one spelling of `coordinators` on all nodes.
+The failure counts as unreachable and not as refused, because a refusal evicts a server at once. Coordinators at first refused only each other's addresses, since
+the manual never required one spelling of `coordinators` on all nodes. That missed callers with other names, and callers of a server with the same port number. The manual does require
+one order, so the caller also sends the position. The address still decides where the coordinator knows it, so a server that only has another order keeps working.
 
 ZooKeeper attributes a vote to the member that it dialed, so one member's vote could count twice. Each election message already named its sender, which is now
 compared. The quorum protocol names no leader, but each leader proposes epochs from its own residue classes, so a follower checks the epoch. Neither needed a new field.

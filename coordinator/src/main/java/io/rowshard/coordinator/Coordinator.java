@@ -75,14 +75,8 @@ public final class Coordinator {
       throws IOException {
     this.config = config;
     this.loop = loop;
-    this.network = ClusterNetwork.createForNode(network, "");
-    // A server's list of coordinators may have other names for them.
-    List<String> otherAddresses =
-        config.coordinators().stream()
-            .filter(address -> !address.equals(config.getAddress()))
-            .map(Address::toString)
-            .toList();
-    this.network.setIdentity(config.getAddress(), otherAddresses::contains);
+    this.network = ClusterNetwork.createForNode(network, "", config.coordinators());
+    this.network.setCoordinatorIdentity(config.index());
     this.store = store;
     this.loader = new MetadataLoader(loop, config.heapBytes(), store::readLocalEntries);
     this.metrics = new CoordinatorMetrics(registry);

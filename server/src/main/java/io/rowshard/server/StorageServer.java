@@ -79,10 +79,8 @@ public final class StorageServer {
       throws IOException {
     long incarnation = loop.getRandom().nextLong();
     IdentityFile identity = new IdentityFile(loop, disk);
-    ClusterNetwork network = ClusterNetwork.createForNode(transport, identity.getClusterId());
-    List<String> ownAddresses =
-        List.of(config.clientAddress().toString(), config.peerAddress().toString());
-    network.setIdentity(config.clientAddress(), address -> !ownAddresses.contains(address));
+    ClusterNetwork network = ClusterNetwork.createForNode(transport, identity.getClusterId(), config.coordinators());
+    network.setServerIdentity(config.clientAddress(), config.peerAddress());
     ClusterMap map = new ClusterMap();
     ServerClock clock =
         new ServerClock(loop, feature -> identity.getClusterVersion().isEnabled(feature));
@@ -139,7 +137,7 @@ public final class StorageServer {
             handler ->
                 new HeartbeatSender(
                     heartbeatLoop,
-                    ClusterNetwork.createForNode(heartbeatTransport, identity.getClusterId()),
+                    ClusterNetwork.createForNode(heartbeatTransport, identity.getClusterId(), config.coordinators()),
                     loop,
                     context.coordinator(),
                     identity::getMetadataVersion,

@@ -46,8 +46,9 @@ record QuorumReport(List<Member> members) {
     TlsCredentials credentials = options.loadCredentials();
     List<Member> members = new ArrayList<>();
     try (NettyRuntime runtime = NettyRuntime.create("status", NettyRuntime::halt)) {
-      for (Address address : findCoordinators(options.listBootstrapServers(), credentials)) {
-        members.add(queryMember(runtime, credentials, address, request));
+      List<Address> coordinators = findCoordinators(options.listBootstrapServers(), credentials);
+      for (Address address : coordinators) {
+        members.add(queryMember(runtime, credentials, coordinators, address, request));
       }
     }
     boolean hasQuorum =
@@ -93,13 +94,14 @@ record QuorumReport(List<Member> members) {
   private static Member queryMember(
       NettyRuntime runtime,
       @Nullable TlsCredentials credentials,
+      List<Address> coordinators,
       Address address,
       ElectionRequest request)
       throws IOException {
     CompletableFuture<ElectionStatus> response =
         runtime.call(
             () -> {
-              Network network = ClusterNetwork.createForClient(runtime.createNetwork(credentials));
+              Network network = ClusterNetwork.createForNode(runtime.createNetwork(credentials), "", coordinators);
               return new RpcChannel(runtime.getEventLoop(), network, address)
                   .call(Methods.ELECTION, request, TIMEOUT_NANOS);
             });

@@ -43,7 +43,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     this.loop = loop;
     this.store = store;
     this.coordinator = coordinator;
-    Network nodeNetwork = ClusterNetwork.createForNode(network, "");
+    Network nodeNetwork = ClusterNetwork.createForNode(network, "", config.coordinators());
     isolationMonitors =
         config.coordinators().stream()
             .filter(address -> !address.equals(config.getAddress()))

@@ -44,7 +44,7 @@ public final class StatusPage implements HttpHandler {
 
   public StatusPage(EventLoop loop, Network transport, List<Address> coordinators) {
     this.loop = loop;
-    Network network = ClusterNetwork.createForNode(transport, "");
+    Network network = ClusterNetwork.createForNode(transport, "", coordinators);
     this.coordinators =
         coordinators.stream().map(address -> new RpcChannel(loop, network, address)).toList();
   }

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -40,6 +41,7 @@ public final class ClusterNetwork implements Network {
 
   private final Network network;
   private final boolean joinsFirstPeer;
+  private final List<Address> coordinators;
   private final Set<VerifiedConnection> connections = new LinkedHashSet<>();
   private final Map<Address, Peer> peers = new HashMap<>();
 
@@ -48,9 +50,10 @@ public final class ClusterNetwork implements Network {
 
   private Handshake handshake;
   private String ownAddress = "";
-  private Predicate<String> isOtherNode = address -> false;
+  private Predicate<Handshake> isExpected = caller -> true;
 
-  private ClusterNetwork(Network network, String clusterId, boolean joinsFirstPeer) {
+  private ClusterNetwork(Network network, String clusterId, boolean joinsFirstPeer, List<Address> coordinators) {
+    this.coordinators = coordinators;
     this.network = network;
     this.joinsFirstPeer = joinsFirstPeer;
     handshake =
@@ -66,12 +69,17 @@ public final class ClusterNetwork implements Network {
 
   /** Creates a node's network. An empty {@code clusterId} admits any until {@link #joinCluster}. */
   public static ClusterNetwork createForNode(Network network, String clusterId) {
-    return new ClusterNetwork(network, clusterId, false);
+    return createForNode(network, clusterId, List.of());
+  }
+
+  /** Creates the network of a process that calls {@code coordinators}, or is one of them. */
+  public static ClusterNetwork createForNode(Network network, String clusterId, List<Address> coordinators) {
+    return new ClusterNetwork(network, clusterId, false, coordinators);
   }
 
   /** Creates a client's network, which belongs for good to the cluster that answers it first. */
   public static ClusterNetwork createForClient(Network network) {
-    return new ClusterNetwork(network, "", true);
+    return new ClusterNetwork(network, "", true, List.of());
   }
 
   /** Restricts all connections, open ones included, to {@code clusterId} from their next frame. */
@@ -82,13 +90,25 @@ public final class ClusterNetwork implements Network {
     }
   }
 
+  /** Makes this server refuse each caller that expects an address other than these two. */
+  public void setServerIdentity(Address clientAddress, Address peerAddress) {
+    ownAddress = clientAddress.toString();
+    List<String> addresses = List.of(ownAddress, peerAddress.toString());
+    isExpected = caller -> addresses.contains(caller.getExpectedAddress());
+  }
+
   /**
-   * Makes this node refuse each caller that expects an address for which {@code isOtherNode} holds.
-   * The refusal names {@code ownAddress}.
+   * Makes the coordinator at {@code index} refuse each caller that expects another node. A caller
+   * may have other names for the coordinators, and their order then identifies them.
    */
-  public void setIdentity(Address ownAddress, Predicate<String> isOtherNode) {
-    this.ownAddress = ownAddress.toString();
-    this.isOtherNode = isOtherNode;
+  public void setCoordinatorIdentity(int index) {
+    List<String> addresses = coordinators.stream().map(Address::toString).toList();
+    ownAddress = addresses.get(index);
+    isExpected =
+        caller ->
+            addresses.contains(caller.getExpectedAddress())
+                ? caller.getExpectedAddress().equals(ownAddress)
+                : caller.getExpectedCoordinatorNumber() == index + 1;
   }
 
   /** Lets later connections to {@code addresses} reach any node. */
@@ -178,8 +198,14 @@ public final class ClusterNetwork implements Network {
     return aliases.contains(address);
   }
 
-  boolean isOtherNode(String expectedAddress) {
-    return !expectedAddress.isEmpty() && isOtherNode.test(expectedAddress);
+  /** Returns the position of {@code address} among the coordinators from 1, or 0 for a server. */
+  int getCoordinatorNumber(Address address) {
+    return coordinators.indexOf(address) + 1;
+  }
+
+  /** Returns whether this node is not the one that {@code caller} expects. */
+  boolean isOtherNode(Handshake caller) {
+    return !caller.getExpectedAddress().isEmpty() && !isExpected.test(caller);
   }
 
   String getOwnAddress() {

@@ -74,11 +74,11 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   }
 
   void sendHandshake() {
-    verified = peer != null && findMismatch(peer) == null && !expectsOtherNode(peer);
+    verified = peer != null && findMismatch(peer) == null && !network.isOtherNode(peer);
     Handshake.Builder handshake = network.getHandshake().toBuilder();
-    if (expectsNode) {
-      handshake.setExpectedAddress(String.valueOf(target));
-    } else if (peer != null && expectsOtherNode(peer)) {
+    if (expectsNode && target != null) {
+      handshake.setExpectedAddress(target.toString()).setExpectedCoordinatorNumber(network.getCoordinatorNumber(target));
+    } else if (peer != null && network.isOtherNode(peer)) {
       handshake.setUnexpectedAddress(network.getOwnAddress());
     }
     transport.send(
@@ -91,10 +91,6 @@ final class VerifiedConnection implements Connection, Connection.Handler {
       expectsNode = true;
       sendHandshake();
     }
-  }
-
-  private boolean expectsOtherNode(Handshake remote) {
-    return network.isOtherNode(remote.getExpectedAddress());
   }
 
   @Override
@@ -139,7 +135,7 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   private void handleHandshake(Handshake handshake) throws IOException {
     String mismatch = findMismatch(handshake);
     peer = handshake;
-    verified = mismatch == null && !expectsOtherNode(handshake);
+    verified = mismatch == null && !network.isOtherNode(handshake);
     if (target != null) {
       if (mismatch != null) {
         throw new HandshakeException(mismatch);

@@ -160,7 +160,7 @@ final class ClusterNetworkTest {
 
   private ClusterNetwork createOtherNode() {
     ClusterNetwork node = createNode("a");
-    node.setIdentity(new Address("other", 7400), address -> !address.equals("other:7400"));
+    node.setServerIdentity(new Address("other", 7400), new Address("other", 7900));
     return node;
   }
 

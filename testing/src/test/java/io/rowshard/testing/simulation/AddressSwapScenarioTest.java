@@ -17,6 +17,7 @@ import io.rowshard.simulator.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** For a few seconds, a caller's DNS records lead to other nodes of the same cluster. */
@@ -65,13 +66,54 @@ class AddressSwapScenarioTest {
             ClusterNetwork.createForNode(scenario.observerProcess.getNetwork(), ""),
             address);
     shiftRecords(caller, coordinators, 1);
-    CompletableFuture<?> call = fetchMetrics(channel);
-    assertThatThrownBy(() -> scenario.simulation.await(call))
-        .rootCause()
-        .hasMessageContaining("leads to the node " + coordinators.get(1).getMachine().getHost());
+    assertLeadsTo(fetchMetrics(channel), coordinators.get(1));
 
     shiftRecords(caller, coordinators, 0);
     assertThat(scenario.simulation.await(fetchMetrics(channel))).isNotNull();
+  }
+
+  @Test
+  void coordinatorIsRecognizedUnderAnotherName() {
+    List<Node> coordinators = scenario.cluster.getCoordinators();
+    List<Address> aliases =
+        IntStream.range(0, coordinators.size()).mapToObj(index -> addAlias("alias-" + index, coordinators.get(index))).toList();
+    ClusterNetwork network =
+        ClusterNetwork.createForNode(scenario.observerProcess.getNetwork(), "", aliases);
+    for (Address alias : aliases) {
+      assertThat(scenario.simulation.await(fetchMetrics(network, alias))).isNotNull();
+    }
+
+    setAlias(aliases.get(0), coordinators.get(1));
+    assertLeadsTo(fetchMetrics(network, aliases.get(0)), coordinators.get(1));
+  }
+
+  @Test
+  void coordinatorDoesNotAnswerForAServerWithItsPortNumber() {
+    Node coordinator = scenario.cluster.getCoordinators().get(0);
+    ClusterNetwork network = ClusterNetwork.createForClient(scenario.observerProcess.getNetwork());
+
+    assertLeadsTo(fetchMetrics(network, addAlias("other-server", coordinator)), coordinator);
+  }
+
+  private Address addAlias(String host, Node coordinator) {
+    Address alias = scenario.simulation.addMachine(host).getAddress(SimulatedCluster.COORDINATOR_PORT);
+    setAlias(alias, coordinator);
+    return alias;
+  }
+
+  private void setAlias(Address alias, Node node) {
+    scenario.network.setHostRecord(
+        scenario.observerProcess.getMachine(), scenario.simulation.findMachine(alias.host()), node.getMachine());
+  }
+
+  private void assertLeadsTo(CompletableFuture<?> call, Node node) {
+    assertThatThrownBy(() -> scenario.simulation.await(call))
+        .rootCause()
+        .hasMessageContaining("leads to the node " + node.getMachine().getHost());
+  }
+
+  private CompletableFuture<?> fetchMetrics(ClusterNetwork network, Address address) {
+    return fetchMetrics(new RpcChannel(scenario.observerProcess, network, address));
   }
 
   private static CompletableFuture<?> fetchMetrics(RpcChannel channel) {
