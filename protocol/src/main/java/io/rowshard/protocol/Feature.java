@@ -23,6 +23,8 @@ public enum Feature {
   ADMISSION_WITNESS(ClusterVersion.V2),
   /** A data directory names the server to which it belongs. */
   DIRECTORY_OWNER(ClusterVersion.V2),
+  /** A server's record has its IP address. It is safe to use once all nodes check handshakes. */
+  SERVER_IP_ADDRESSES(ClusterVersion.V2),
   /** A restored table has a minimum timestamp, and its origin can be declared. */
   RESTORE_ORIGIN_RULES(ClusterVersion.V2),
   /** A snapshot records its cluster version, below which no cluster restores its backup. */

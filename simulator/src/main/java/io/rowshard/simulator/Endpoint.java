@@ -79,7 +79,7 @@ final class Endpoint implements Connection {
 
   @Override
   public String getPeerHost() {
-    return peer == null ? "" : peer.process.getMachine().getHost();
+    return peer == null ? "" : network.getIpAddress(peer.process.getMachine());
   }
 
   @Override

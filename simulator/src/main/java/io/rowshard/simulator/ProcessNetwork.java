@@ -38,11 +38,11 @@ final class ProcessNetwork implements Network {
   public Connection connect(Address address, Connection.Handler handler) {
     process.checkOnLoop();
     Endpoint endpoint = new Endpoint(process, network, null, handler);
-    SimulatedMachine target = network.simulation.findMachine(address.host());
+    SimulatedMachine target = network.resolveHost(process.getMachine(), address.host());
     if (target == null) {
       process.execute(() -> endpoint.fail(new UnknownHostException(address.host())));
     } else if (process.isAlive()) {
-      endpoint.connect(network.resolveHost(process.getMachine(), target), address.port());
+      endpoint.connect(target, address.port());
     }
     return endpoint;
   }

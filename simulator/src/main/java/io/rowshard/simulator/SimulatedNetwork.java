@@ -1,5 +1,6 @@
 package io.rowshard.simulator;
-
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.ByteBuffer;
@@ -53,6 +54,7 @@ public final class SimulatedNetwork {
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Map<Link, Long> linkDelayNanos = new HashMap<>();
   private final Map<Link, SimulatedMachine> outdatedRecords = new HashMap<>();
+  private final BiMap<SimulatedMachine, String> ipAddresses = HashBiMap.create();
   private final CRC32C checksum = new CRC32C();
   private List<Stream> blockedStreams = new ArrayList<>();
   private @Nullable FrameFilter frameFilter;
@@ -95,8 +97,18 @@ public final class SimulatedNetwork {
     outdatedRecords.put(new Link(source, named), reached);
   }
 
-  SimulatedMachine resolveHost(SimulatedMachine source, SimulatedMachine named) {
-    return outdatedRecords.getOrDefault(new Link(source, named), named);
+  /** Makes peers see {@code ipAddress} instead of the machine's name, and lets them connect to it. */
+  public void setIpAddress(SimulatedMachine machine, String ipAddress) {
+    ipAddresses.put(machine, ipAddress);
+  }
+
+  String getIpAddress(SimulatedMachine machine) {
+    return ipAddresses.getOrDefault(machine, machine.getHost());
+  }
+
+  @Nullable SimulatedMachine resolveHost(SimulatedMachine source, String host) {
+    SimulatedMachine named = simulation.findMachine(host);
+    return named == null ? ipAddresses.inverse().get(host) : outdatedRecords.getOrDefault(new Link(source, named), named);
   }
 
   /** Blocks one direction. */

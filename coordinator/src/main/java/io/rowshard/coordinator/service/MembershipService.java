@@ -9,6 +9,7 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.protocol.Feature;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
 import io.rowshard.coordinator.replica.ReplicaService;
@@ -104,7 +105,7 @@ public final class MembershipService {
             "another rack could not store replicas on this server, so it must wait to rejoin; check its disk and its peer port");
         return;
       }
-      server = registerServer(server, request);
+      server = registerServer(server, request, responder.getPeer().getHost());
     }
     detector.watchConnection(server, responder);
     RegisterResponse.Builder response =
@@ -130,14 +131,16 @@ public final class MembershipService {
         .orElse(null);
   }
 
-  private Server registerServer(@Nullable Server previous, RegisterRequest request) {
+  private Server registerServer(@Nullable Server previous, RegisterRequest request, String ipAddress) {
     boolean wasLive = previous != null && previous.info.getLive();
     if (previous != null) {
       replicas.getStoppedServers().recordContact(previous, request.getServer().getIncarnation());
     }
+    boolean storesIpAddress = metadata.getClusterVersion().isEnabled(Feature.SERVER_IP_ADDRESSES);
     Server server =
         metadata.putServer(
             request.getServer().toBuilder()
+                .setIpAddress(storesIpAddress ? ipAddress : "")
                 .setServerId(previous == null ? metadata.allocateServerId() : previous.id)
                 .setState(previous == null ? ServerInfo.State.ACTIVE : previous.info.getState())
                 .setLive(true));

@@ -48,6 +48,7 @@ public final class ClusterNetwork implements Network {
   /** The addresses that may lead to any node, such as that of a load balancer. */
   private final Set<Address> aliases = new HashSet<>();
 
+  private final FallbackHosts fallbackHosts = new FallbackHosts();
   private Handshake handshake;
   private String ownAddress = "";
   private Predicate<Handshake> isExpected = caller -> true;
@@ -109,6 +110,14 @@ public final class ClusterNetwork implements Network {
             addresses.contains(caller.getExpectedAddress())
                 ? caller.getExpectedAddress().equals(ownAddress)
                 : caller.getExpectedCoordinatorNumber() == index + 1;
+  }
+
+  /**
+   * Lets connections to the node with {@code address} try {@code host} too, until its name leads to
+   * it. The handshake makes a wrong {@code host} as harmless as an outdated DNS record.
+   */
+  public void setFallbackHost(Address address, String host) {
+    fallbackHosts.setFallback(address, host);
   }
 
   /** Lets later connections to {@code addresses} reach any node. */
@@ -192,6 +201,10 @@ public final class ClusterNetwork implements Network {
 
   Handshake getHandshake() {
     return handshake;
+  }
+
+  FallbackHosts getFallbackHosts() {
+    return fallbackHosts;
   }
 
   boolean isAlias(Address address) {

@@ -32,6 +32,9 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   /** The address to which this end connected, or null if it accepted the connection. */
   private final @Nullable Address target;
 
+  /** Where this end has looked for {@link #target}, or null once the attempt has an outcome. */
+  private @Nullable Address pendingEndpoint;
+
   private final Connection transport;
   private final Handler handler;
   private @Nullable Handshake peer;
@@ -56,8 +59,11 @@ final class VerifiedConnection implements Connection, Connection.Handler {
 
   static Connection connect(
       ClusterNetwork network, Network transport, Address address, Handler handler) {
-    return new VerifiedConnection(
-        network, address, self -> transport.connect(address, self), self -> handler);
+    Address endpoint = network.getFallbackHosts().selectEndpoint(address);
+    VerifiedConnection connection = new VerifiedConnection(
+        network, address, self -> transport.connect(endpoint, self), self -> handler);
+    connection.pendingEndpoint = endpoint;
+    return connection;
   }
 
   static Handler accept(
@@ -107,7 +113,10 @@ final class VerifiedConnection implements Connection, Connection.Handler {
       } catch (IOException e) {
         closeWithFailure(e);
       }
-    } else if (verified || Connection.isKeepAlive(frame)) {
+    } else if (Connection.isKeepAlive(frame)) {
+      handler.onFrame(frame);
+    } else if (verified) {
+      finishAttempt(/* isSuccess= */ true); // Another node sends a handshake too, but no response.
       handler.onFrame(frame);
     } else if (peer == null) {
       String reason = "the peer sent no handshake, so it is an older release or another program";
@@ -171,6 +180,13 @@ final class VerifiedConnection implements Connection, Connection.Handler {
     return null;
   }
 
+  private void finishAttempt(boolean isSuccess) {
+    if (pendingEndpoint != null && target != null) {
+      network.getFallbackHosts().recordAttempt(target, pendingEndpoint, isSuccess);
+      pendingEndpoint = null;
+    }
+  }
+
   private void closeWithFailure(IOException cause) {
     transport.rejectPeer();
     onClose(cause);
@@ -178,6 +194,7 @@ final class VerifiedConnection implements Connection, Connection.Handler {
 
   @Override
   public void onClose(IOException cause) {
+    finishAttempt(/* isSuccess= */ false);
     network.removeConnection(this);
     handler.onClose(cause);
   }
@@ -214,6 +231,7 @@ final class VerifiedConnection implements Connection, Connection.Handler {
 
   @Override
   public void close() {
+    finishAttempt(/* isSuccess= */ false);
     network.removeConnection(this);
     transport.close();
   }

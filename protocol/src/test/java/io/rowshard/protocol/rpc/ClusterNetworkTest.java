@@ -20,6 +20,7 @@ import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Connection;
 import io.rowshard.runtime.Network;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
@@ -106,6 +107,24 @@ final class ClusterNetworkTest {
     client.removeAliases(channel.getAddress()::equals);
     assertThat(awaitFailure(callAdmin(channel)).getCode()).isEqualTo(Code.UNREACHABLE);
     assertThat(servedCount).isEqualTo(1);
+  }
+
+  @Test
+  void wrongFallbackHostAlternatesWithTheNameUntilTheNameWorks() throws IOException {
+    RpcChannel channel = openChannel(client, createNode("a"));
+    client.setFallbackHost(channel.getAddress(), "unknown");
+    SimulatedMachine other = simulation.addMachine("other");
+    simulation.getNetwork().setHostRecord(caller.getMachine(), host.getMachine(), other);
+    assertThat(awaitFailure(callAdmin(channel))).hasMessageNotContaining("unknown");
+    simulation.getNetwork().setHostRecord(caller.getMachine(), host.getMachine(), host.getMachine());
+    assertThat(awaitFailure(callAdmin(channel))).hasMessageContaining("unknown");
+    simulation.await(callAdmin(channel));
+
+    channel.disconnect();
+    CompletableFuture<?> abandoned = callAdmin(channel);
+    channel.disconnect();
+    assertThat(abandoned).isCompletedExceptionally();
+    simulation.await(callAdmin(channel));
   }
 
   @Test

@@ -55,6 +55,24 @@ class AddressSwapScenarioTest {
   }
 
   @Test
+  void clientReachesANewIpAddressWhileItsRecordLeadsToAnotherServer() {
+    scenario.save(createIncrement(1));
+    shiftRecords(scenario.clientMachine, List.of(scenario.getOwner(), scenario.findOtherServer()), 1);
+
+    assertSavedAfterRestartWithNewIpAddress(scenario.getOwner());
+  }
+
+  @Test
+  void clientReachesANewIpAddressWhileItsRecordLeadsToASilentMachine() {
+    scenario.save(createIncrement(1));
+    SimulatedMachine silent = scenario.simulation.addMachine("silent");
+    scenario.network.block(scenario.clientMachine, silent);
+    scenario.network.setHostRecord(scenario.clientMachine, scenario.getOwner().getMachine(), silent);
+
+    assertSavedAfterRestartWithNewIpAddress(scenario.getOwner());
+  }
+
+  @Test
   void wrongCoordinatorDoesNotAnswer() {
     List<Node> coordinators = scenario.cluster.getCoordinators();
     SimulatedMachine caller = scenario.observerProcess.getMachine();
@@ -93,6 +111,21 @@ class AddressSwapScenarioTest {
     ClusterNetwork network = ClusterNetwork.createForClient(scenario.observerProcess.getNetwork());
 
     assertLeadsTo(fetchMetrics(network, addAlias("other-server", coordinator)), coordinator);
+  }
+
+  private void assertSavedAfterRestartWithNewIpAddress(Node server) {
+    scenario.cluster.stopServer(server, Duration.ofMillis(300));
+    scenario.simulation.runFor(Duration.ofSeconds(1));
+    scenario.network.setIpAddress(server.getMachine(), "10.0.0.1");
+    server.start();
+    scenario.simulation.runUntil(() -> scenario.cluster.isReady(server));
+    scenario.simulation.await(scenario.startMove(server));
+
+    CompletableFuture<WriteResult> write = scenario.client.write(createIncrement(1));
+    scenario.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(write).isCompleted();
+    assertThat(scenario.getOwner()).isSameAs(server);
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(2);
   }
 
   private Address addAlias(String host, Node coordinator) {

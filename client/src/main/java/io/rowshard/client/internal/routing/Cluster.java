@@ -37,7 +37,7 @@ public record Cluster(
     ClusterNetwork clusterNetwork = ClusterNetwork.createForClient(network);
     clusterNetwork.joinCluster(clusterId);
     clusterNetwork.addAliases(bootstrapServers);
-    LocationCache cache = new LocationCache();
+    LocationCache cache = new LocationCache(clusterNetwork::setFallbackHost);
     ServerChannels channels =
         new ServerChannels(context.loop(), clusterNetwork, bootstrapServers, cache);
     return new Cluster(cache, channels, clock, new Locator(context, cache, channels, clock));

@@ -16,21 +16,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The client's copy of the cluster map: all servers and tables, and the routes of those in use. */
 public final class LocationCache {
-  private record Server(Address address, boolean isLive) {}
+  private record Server(Address address, String ipAddress, boolean isLive) {}
 
   private final Int2ObjectMap<Server> servers = new Int2ObjectLinkedOpenHashMap<>();
   private final SortedMap<String, TableInfo> tables = new TreeMap<>();
   private final Map<String, TableRoutes> routesByTable = new LinkedHashMap<>();
   private List<Address> liveServers = List.of();
   private final List<LongConsumer> rangeListeners = new ArrayList<>(2);
+  private final BiConsumer<Address, String> ipAddressListener;
 
   /** The version of the servers and tables. Each table's routes have that or a lower version. */
   private long version;
+
+  /** Passes {@code ipAddressListener} each known server that has a new IP address, and that address. */
+  LocationCache(BiConsumer<Address, String> ipAddressListener) {
+    this.ipAddressListener = ipAddressListener;
+  }
 
   /**
    * Passes {@code listener} the ID of each range whose route is replaced or removed. It runs during
@@ -139,7 +146,11 @@ public final class LocationCache {
   private void applyServers(List<ServerInfo> changedServers) {
     for (ServerInfo server : changedServers) {
       Address address = Address.parse(server.getClientAddress());
-      Server previous = servers.put(server.getServerId(), new Server(address, server.getLive()));
+      String ipAddress = server.getIpAddress();
+      Server previous = servers.put(server.getServerId(), new Server(address, ipAddress, server.getLive()));
+      if (previous != null && !ipAddress.isEmpty() && !ipAddress.equals(previous.ipAddress())) {
+        ipAddressListener.accept(address, ipAddress);
+      }
       if (previous != null && !previous.address().equals(address)) {
         routesByTable
             .values()
