@@ -34,7 +34,8 @@ final class ServerStateChanges {
             server);
       }
     }
-    if (state != State.ACTIVE && servers.stream().anyMatch(server -> !hasState(server, state))) {
+    // Success says that a group may stop together, even if each server was drained singly before.
+    if (state != State.ACTIVE && (servers.size() > 1 || !hasState(servers.get(0), state))) {
       verifyRemainingServers(servers);
     }
     for (Server server : servers) {

@@ -71,6 +71,19 @@ class RollingRestartScenarioTest {
   }
 
   @Test
+  void groupIsCheckedAlthoughItsServersAreDrainedAlready() {
+    startCluster(THREE_RACKS, /* isBalancing= */ false);
+    simulation.await(admin.drainServers(listAddresses(0, 1)));
+    simulation.await(admin.drainServers(listAddresses(0, 1)));
+    simulation.await(admin.drainServers(listAddresses(2)));
+
+    assertThatThrownBy(() -> simulation.await(admin.drainServers(listAddresses(1, 2))))
+        .hasMessageContaining("are not in one rack");
+    assertThatThrownBy(() -> simulation.await(admin.drainServers(listAddresses(0, 1))))
+        .hasMessageContaining("of another rack is drained");
+  }
+
+  @Test
   void groupNeedsThreeRacks() {
     startCluster(List.of("a", "a", "a", "b", "b", "b"), /* isBalancing= */ false);
     assertRefused("needs 2 other racks", 0, 1);
