@@ -35,7 +35,11 @@ ZooKeeper attributes a vote to the member that it dialed, so one member's vote c
 compared. The quorum protocol names no leader, but each leader proposes epochs from its own residue classes, so a follower checks the epoch. Neither needed a new field.
 
 A library cannot change the JVM's DNS cache, so a default client still waited 25 s in the swap. In another run, where one server got an unused address, 48 of 99,070 writes failed. A resolver of our own would ignore
-the system's name service settings. Publishing IP addresses in the map as hints would be safe with this handshake, and is the next thing to try.
+the system's name service settings. So the map has the source address of each server's registration, which the handshake makes safe to try. In a single run of the second case,
+the slowest write fell from 29.8 s to 3.8 s, most of which is the timeout at the silent old address.
+
+That address can be useless to clients, as behind NAT or on a second network, and an attempt there can cost a timeout. So a client uses it only after it has changed, tries the name first,
+and discards it once the name works. A cluster whose addresses are stable never uses it.
 
 ## Port probes
 
