@@ -36,7 +36,6 @@ import io.rowshard.server.write.DelayBudget;
 import io.rowshard.storage.StorageEngines;
 import java.io.File;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -79,7 +78,8 @@ public final class StorageServer {
       throws IOException {
     long incarnation = loop.getRandom().nextLong();
     IdentityFile identity = new IdentityFile(loop, disk);
-    ClusterNetwork network = ClusterNetwork.createForNode(transport, identity.getClusterId(), config.coordinators());
+    ClusterNetwork network =
+        ClusterNetwork.createForNode(transport, identity.getClusterId(), config.coordinators());
     network.setServerIdentity(config.clientAddress(), config.peerAddress());
     ClusterMap map = new ClusterMap();
     ServerClock clock =
@@ -137,7 +137,8 @@ public final class StorageServer {
             handler ->
                 new HeartbeatSender(
                     heartbeatLoop,
-                    ClusterNetwork.createForNode(heartbeatTransport, identity.getClusterId(), config.coordinators()),
+                    ClusterNetwork.createForNode(
+                        heartbeatTransport, identity.getClusterId(), config.coordinators()),
                     loop,
                     context.coordinator(),
                     identity::getMetadataVersion,

@@ -1,8 +1,9 @@
 package io.rowshard.simulator;
-import com.google.common.collect.BiMap;
-import com.google.common.collect.HashBiMap;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,7 +98,9 @@ public final class SimulatedNetwork {
     outdatedRecords.put(new Link(source, named), reached);
   }
 
-  /** Makes peers see {@code ipAddress} instead of the machine's name, and lets them connect to it. */
+  /**
+   * Makes peers see {@code ipAddress} instead of the machine's name, and lets them connect to it.
+   */
   public void setIpAddress(SimulatedMachine machine, String ipAddress) {
     ipAddresses.put(machine, ipAddress);
   }
@@ -108,7 +111,9 @@ public final class SimulatedNetwork {
 
   @Nullable SimulatedMachine resolveHost(SimulatedMachine source, String host) {
     SimulatedMachine named = simulation.findMachine(host);
-    return named == null ? ipAddresses.inverse().get(host) : outdatedRecords.getOrDefault(new Link(source, named), named);
+    return named == null
+        ? ipAddresses.inverse().get(host)
+        : outdatedRecords.getOrDefault(new Link(source, named), named);
   }
 
   /** Blocks one direction. */

@@ -101,7 +101,9 @@ record QuorumReport(List<Member> members) {
     CompletableFuture<ElectionStatus> response =
         runtime.call(
             () -> {
-              Network network = ClusterNetwork.createForNode(runtime.createNetwork(credentials), "", coordinators);
+              Network network =
+                  ClusterNetwork.createForNode(
+                      runtime.createNetwork(credentials), "", coordinators);
               return new RpcChannel(runtime.getEventLoop(), network, address)
                   .call(Methods.ELECTION, request, TIMEOUT_NANOS);
             });

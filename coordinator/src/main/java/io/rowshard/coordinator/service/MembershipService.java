@@ -9,10 +9,10 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
-import io.rowshard.protocol.Feature;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
 import io.rowshard.coordinator.replica.ReplicaService;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.RangeLoad;
@@ -131,7 +131,8 @@ public final class MembershipService {
         .orElse(null);
   }
 
-  private Server registerServer(@Nullable Server previous, RegisterRequest request, String ipAddress) {
+  private Server registerServer(
+      @Nullable Server previous, RegisterRequest request, String ipAddress) {
     boolean wasLive = previous != null && previous.info.getLive();
     if (previous != null) {
       replicas.getStoppedServers().recordContact(previous, request.getServer().getIncarnation());

@@ -53,7 +53,8 @@ public final class ClusterNetwork implements Network {
   private String ownAddress = "";
   private Predicate<Handshake> isExpected = caller -> true;
 
-  private ClusterNetwork(Network network, String clusterId, boolean joinsFirstPeer, List<Address> coordinators) {
+  private ClusterNetwork(
+      Network network, String clusterId, boolean joinsFirstPeer, List<Address> coordinators) {
     this.coordinators = coordinators;
     this.network = network;
     this.joinsFirstPeer = joinsFirstPeer;
@@ -74,7 +75,8 @@ public final class ClusterNetwork implements Network {
   }
 
   /** Creates the network of a process that calls {@code coordinators}, or is one of them. */
-  public static ClusterNetwork createForNode(Network network, String clusterId, List<Address> coordinators) {
+  public static ClusterNetwork createForNode(
+      Network network, String clusterId, List<Address> coordinators) {
     return new ClusterNetwork(network, clusterId, false, coordinators);
   }
 

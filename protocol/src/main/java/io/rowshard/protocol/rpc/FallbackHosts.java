@@ -6,8 +6,8 @@ import java.util.Map;
 
 /**
  * The IP addresses of nodes whose DNS records may be outdated. Connections alternate between a
- * node's name and its fallback while they fail. The name is tried first, and once it has led to
- * the node, the fallback is discarded.
+ * node's name and its fallback while they fail. The name is tried first, and once it has led to the
+ * node, the fallback is discarded.
  */
 final class FallbackHosts {
   private record Fallback(Address endpoint, boolean isSelected) {}
@@ -27,7 +27,8 @@ final class FallbackHosts {
   void recordAttempt(Address address, Address endpoint, boolean isSuccess) {
     boolean usedName = endpoint.equals(address);
     if (!isSuccess) {
-      fallbacks.computeIfPresent(address, (unused, fallback) -> new Fallback(fallback.endpoint(), usedName));
+      fallbacks.computeIfPresent(
+          address, (unused, fallback) -> new Fallback(fallback.endpoint(), usedName));
     } else if (usedName) {
       fallbacks.remove(address);
     }

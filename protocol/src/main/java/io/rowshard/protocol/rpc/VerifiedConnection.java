@@ -60,8 +60,9 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   static Connection connect(
       ClusterNetwork network, Network transport, Address address, Handler handler) {
     Address endpoint = network.getFallbackHosts().selectEndpoint(address);
-    VerifiedConnection connection = new VerifiedConnection(
-        network, address, self -> transport.connect(endpoint, self), self -> handler);
+    VerifiedConnection connection =
+        new VerifiedConnection(
+            network, address, self -> transport.connect(endpoint, self), self -> handler);
     connection.pendingEndpoint = endpoint;
     return connection;
   }
@@ -83,7 +84,9 @@ final class VerifiedConnection implements Connection, Connection.Handler {
     verified = peer != null && findMismatch(peer) == null && !network.isOtherNode(peer);
     Handshake.Builder handshake = network.getHandshake().toBuilder();
     if (expectsNode && target != null) {
-      handshake.setExpectedAddress(target.toString()).setExpectedCoordinatorNumber(network.getCoordinatorNumber(target));
+      handshake
+          .setExpectedAddress(target.toString())
+          .setExpectedCoordinatorNumber(network.getCoordinatorNumber(target));
     } else if (peer != null && network.isOtherNode(peer)) {
       handshake.setUnexpectedAddress(network.getOwnAddress());
     }
@@ -150,7 +153,8 @@ final class VerifiedConnection implements Connection, Connection.Handler {
         throw new HandshakeException(mismatch);
       }
       if (!handshake.getUnexpectedAddress().isEmpty()) {
-        throw new WrongNodeException(handshake.getUnexpectedAddress());
+        throw new WrongNodeException(
+            handshake.getUnexpectedAddress(), network.getCoordinatorNumber(target) > 0);
       }
       network.recordPeer(target, handshake);
     } else if (!verified) {

@@ -6,7 +6,13 @@ import java.io.IOException;
 final class WrongNodeException extends IOException {
   private static final long serialVersionUID = 1;
 
-  WrongNodeException(String peerAddress) {
-    super("the address leads to the node " + peerAddress + "; a DNS record may be outdated");
+  WrongNodeException(String peerAddress, boolean expectsCoordinator) {
+    super(
+        "the address leads to the node "
+            + peerAddress
+            + "; a DNS record may be outdated"
+            + (expectsCoordinator
+                ? ", or the two nodes' coordinators settings differ in order"
+                : ""));
   }
 }

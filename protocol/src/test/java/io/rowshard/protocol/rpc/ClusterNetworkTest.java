@@ -19,8 +19,8 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Connection;
 import io.rowshard.runtime.Network;
-import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedMachine;
+import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
@@ -116,7 +116,9 @@ final class ClusterNetworkTest {
     SimulatedMachine other = simulation.addMachine("other");
     simulation.getNetwork().setHostRecord(caller.getMachine(), host.getMachine(), other);
     assertThat(awaitFailure(callAdmin(channel))).hasMessageNotContaining("unknown");
-    simulation.getNetwork().setHostRecord(caller.getMachine(), host.getMachine(), host.getMachine());
+    simulation
+        .getNetwork()
+        .setHostRecord(caller.getMachine(), host.getMachine(), host.getMachine());
     assertThat(awaitFailure(callAdmin(channel))).hasMessageContaining("unknown");
     simulation.await(callAdmin(channel));
 

@@ -57,7 +57,8 @@ class AddressSwapScenarioTest {
   @Test
   void clientReachesANewIpAddressWhileItsRecordLeadsToAnotherServer() {
     scenario.save(createIncrement(1));
-    shiftRecords(scenario.clientMachine, List.of(scenario.getOwner(), scenario.findOtherServer()), 1);
+    shiftRecords(
+        scenario.clientMachine, List.of(scenario.getOwner(), scenario.findOtherServer()), 1);
 
     assertSavedAfterRestartWithNewIpAddress(scenario.getOwner());
   }
@@ -67,7 +68,8 @@ class AddressSwapScenarioTest {
     scenario.save(createIncrement(1));
     SimulatedMachine silent = scenario.simulation.addMachine("silent");
     scenario.network.block(scenario.clientMachine, silent);
-    scenario.network.setHostRecord(scenario.clientMachine, scenario.getOwner().getMachine(), silent);
+    scenario.network.setHostRecord(
+        scenario.clientMachine, scenario.getOwner().getMachine(), silent);
 
     assertSavedAfterRestartWithNewIpAddress(scenario.getOwner());
   }
@@ -94,7 +96,9 @@ class AddressSwapScenarioTest {
   void coordinatorIsRecognizedUnderAnotherName() {
     List<Node> coordinators = scenario.cluster.getCoordinators();
     List<Address> aliases =
-        IntStream.range(0, coordinators.size()).mapToObj(index -> addAlias("alias-" + index, coordinators.get(index))).toList();
+        IntStream.range(0, coordinators.size())
+            .mapToObj(index -> addAlias("alias-" + index, coordinators.get(index)))
+            .toList();
     ClusterNetwork network =
         ClusterNetwork.createForNode(scenario.observerProcess.getNetwork(), "", aliases);
     for (Address alias : aliases) {
@@ -102,7 +106,9 @@ class AddressSwapScenarioTest {
     }
 
     setAlias(aliases.get(0), coordinators.get(1));
-    assertLeadsTo(fetchMetrics(network, aliases.get(0)), coordinators.get(1));
+    CompletableFuture<?> call = fetchMetrics(network, aliases.get(0));
+    assertLeadsTo(call, coordinators.get(1));
+    assertThatThrownBy(call::join).hasMessageContaining("differ in order");
   }
 
   @Test
@@ -129,14 +135,17 @@ class AddressSwapScenarioTest {
   }
 
   private Address addAlias(String host, Node coordinator) {
-    Address alias = scenario.simulation.addMachine(host).getAddress(SimulatedCluster.COORDINATOR_PORT);
+    Address alias =
+        scenario.simulation.addMachine(host).getAddress(SimulatedCluster.COORDINATOR_PORT);
     setAlias(alias, coordinator);
     return alias;
   }
 
   private void setAlias(Address alias, Node node) {
     scenario.network.setHostRecord(
-        scenario.observerProcess.getMachine(), scenario.simulation.findMachine(alias.host()), node.getMachine());
+        scenario.observerProcess.getMachine(),
+        scenario.simulation.findMachine(alias.host()),
+        node.getMachine());
   }
 
   private void assertLeadsTo(CompletableFuture<?> call, Node node) {

@@ -34,7 +34,9 @@ public final class LocationCache {
   /** The version of the servers and tables. Each table's routes have that or a lower version. */
   private long version;
 
-  /** Passes {@code ipAddressListener} each known server that has a new IP address, and that address. */
+  /**
+   * Passes {@code ipAddressListener} each known server that has a new IP address, and that address.
+   */
   LocationCache(BiConsumer<Address, String> ipAddressListener) {
     this.ipAddressListener = ipAddressListener;
   }
@@ -147,7 +149,8 @@ public final class LocationCache {
     for (ServerInfo server : changedServers) {
       Address address = Address.parse(server.getClientAddress());
       String ipAddress = server.getIpAddress();
-      Server previous = servers.put(server.getServerId(), new Server(address, ipAddress, server.getLive()));
+      Server previous =
+          servers.put(server.getServerId(), new Server(address, ipAddress, server.getLive()));
       if (previous != null && !ipAddress.isEmpty() && !ipAddress.equals(previous.ipAddress())) {
         ipAddressListener.accept(address, ipAddress);
       }
