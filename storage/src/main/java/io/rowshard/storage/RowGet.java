@@ -9,7 +9,6 @@ import io.rowshard.storage.PagedRowRead.Page;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.FragmentSource;
-import io.rowshard.storage.entry.OverdueCellException;
 import io.rowshard.storage.entry.Projection;
 import io.rowshard.storage.entry.RowProjector;
 import io.rowshard.storage.entry.SingleFragmentSource;

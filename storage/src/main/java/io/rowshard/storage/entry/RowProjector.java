@@ -1,6 +1,7 @@
 package io.rowshard.storage.entry;
 
 import io.rowshard.protocol.client.ResponseCells;
+import io.rowshard.storage.OverdueCellException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

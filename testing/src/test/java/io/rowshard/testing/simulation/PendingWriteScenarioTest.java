@@ -14,6 +14,7 @@ import io.rowshard.client.Delete;
 import io.rowshard.client.Put;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteResult;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.LossReport;
@@ -33,14 +34,22 @@ import org.junit.jupiter.api.Test;
 /** Puts and deletes that a range acknowledges before its replay. Durations are virtual. */
 @ForEachSeed
 class PendingWriteScenarioTest {
-  private final Scenario scenario;
-  private final Simulation simulation;
+  private final long seed;
+  private Scenario scenario;
+  private Simulation simulation;
 
   /** The scenario's first put may precede the table's first open. */
-  private final long initialPendingCount;
+  private long initialPendingCount;
 
   PendingWriteScenarioTest(long seed) {
-    scenario = new Scenario(seed, Collections.nCopies(8, ""));
+    this.seed = seed;
+    startCluster(ClusterVersion.LATEST);
+  }
+
+  private void startCluster(ClusterVersion version) {
+    scenario =
+        new Scenario(
+            seed, Collections.nCopies(8, ""), server -> {}, /* isBalancing= */ false, version);
     simulation = scenario.simulation;
     initialPendingCount = scenario.getCount("server.write.pending");
   }
@@ -158,9 +167,30 @@ class PendingWriteScenarioTest {
     assertThat(outcomes).containsExactly(WriteOutcome.DENIED);
   }
 
-  /** The old owner misses a correction of the clocks, so its put has the later timestamp. */
   @Test
   void expiryOfAPendingPutRevealsNoOlderValue() {
+    startCluster(ClusterVersion.V1);
+    long olderMillis = overwriteLaterTimestampWithPendingPut();
+
+    assertThat(scenario.readRow().getTimestamp("value"))
+        .as("the value's timestamp")
+        .isGreaterThanOrEqualTo(olderMillis);
+    verifyNewerValueExpires();
+  }
+
+  @Test
+  void pendingPutFollowsTheCorrectedClocksAndRevealsNoOlderValue() {
+    long olderMillis = overwriteLaterTimestampWithPendingPut();
+
+    assertThat(scenario.readRow().getTimestamp("value")).isLessThan(olderMillis);
+    verifyNewerValueExpires();
+  }
+
+  /**
+   * Returns the overwritten put's timestamp. Its owner missed a correction of the clocks, so that
+   * is the later one.
+   */
+  private long overwriteLaterTimestampWithPendingPut() {
     Duration timeToLive = Duration.ofSeconds(60);
     simulation.await(
         scenario.getAdmin().alterTable(TABLE, new TableOptions(timeToLive, timeToLive)));
@@ -175,10 +205,10 @@ class PendingWriteScenarioTest {
     releaseFrames();
     assertThat(countPendingWrites()).isEqualTo(1);
     scenario.flushTable(); // Reads skip a run whose rows have all expired.
+    return olderMillis;
+  }
 
-    assertThat(scenario.readRow().getTimestamp("value"))
-        .as("the value's timestamp")
-        .isGreaterThanOrEqualTo(olderMillis);
+  private void verifyNewerValueExpires() {
     String value = "newer";
     for (int second = 0; second < 100 && value.equals("newer"); second++) {
       simulation.runFor(Duration.ofSeconds(1));

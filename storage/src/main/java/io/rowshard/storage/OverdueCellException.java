@@ -1,4 +1,4 @@
-package io.rowshard.storage.entry;
+package io.rowshard.storage;
 
 import java.io.IOException;
 
@@ -9,7 +9,7 @@ public final class OverdueCellException extends IOException {
 
   private static final long serialVersionUID = 1;
 
-  OverdueCellException() {
+  public OverdueCellException() {
     super(MESSAGE);
   }
 }
