@@ -74,7 +74,7 @@ final class RepeatedFailureTest {
 
     assertThat(joined).isCompletedExceptionally();
     assertThat(writeAndGetCount(ownCopy)).isOne();
-    assertThat(writeAndGetCount(getListedMutation(otherFlush))).isOne();
+    assertThat(writeAndGetCount(getListedMutation(otherFlush, isFirstFinished ? 1 : 2))).isOne();
     test.await(client.close(ofSeconds(1)));
   }
 
@@ -357,9 +357,14 @@ final class RepeatedFailureTest {
   }
 
   private Mutation getListedMutation(CompletableFuture<Void> flush) {
+    return getListedMutation(flush, 1);
+  }
+
+  /** A duplicate is a further failed write, with the exception of its repetition. */
+  private Mutation getListedMutation(CompletableFuture<Void> flush, int failedWriteCount) {
     FlushException report = test.awaitFailure(flush, FlushException.class);
     client.getFailureLog().dismissFailures(report);
-    // A duplicate fails with the exception of its repetition.
+    assertThat(report.getFailures()).hasSize(failedWriteCount);
     return Iterables.getOnlyElement(Set.copyOf(report.getFailures())).getMutation();
   }
 
