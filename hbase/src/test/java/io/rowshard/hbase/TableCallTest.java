@@ -575,11 +575,14 @@ final class TableCallTest {
   @Test
   @ExpectedToFail(
       value = "A column name has at most 1 KiB",
-      withExceptions = IllegalArgumentException.class)
+      withExceptions = MultipleFailuresError.class)
   void graphStoresALongQualifier() throws IOException {
     Table table = createGraphTable();
 
-    table.put(new Put(KEY).addColumn(FAMILY, new byte[1_100], 1, KEY));
+    assertSucceedsSoftly(
+        () -> table.put(new Put(KEY).addColumn(FAMILY, new byte[1_100], 1, KEY)),
+        IllegalArgumentException.class,
+        "family:qualifier of 1102 bytes exceeds the limit of 1024 bytes");
 
     assertThat(table.exists(new Get(KEY))).isTrue();
   }
@@ -588,13 +591,16 @@ final class TableCallTest {
   @Test
   @ExpectedToFail(
       value = "A row key has at most 4 KiB",
-      withExceptions = IllegalArgumentException.class)
+      withExceptions = MultipleFailuresError.class)
   void graphStoresTheIndexEntryAndLockOfALongValue() throws IOException {
     Table table = createGraphTable();
     byte[] indexKey = new byte[6_000];
     byte[] lockKey = Bytes.add(toBytes(indexKey.length), indexKey, QUALIFIER);
 
-    table.put(new Put(indexKey).addColumn(toBytes("g"), QUALIFIER, 1, KEY));
+    assertSucceedsSoftly(
+        () -> table.put(new Put(indexKey).addColumn(toBytes("g"), QUALIFIER, 1, KEY)),
+        IllegalArgumentException.class,
+        "row key of 6000 bytes exceeds the limit of 4096 bytes");
     table.put(new Put(lockKey).addColumn(toBytes("h"), QUALIFIER, 1, KEY));
 
     assertThat(table.exists(List.of(new Get(indexKey), new Get(lockKey)))).containsOnly(true);
@@ -870,6 +876,7 @@ final class TableCallTest {
 
     assertSucceedsSoftly(
         () -> assertThat(table.append(append).value()).hasSize((1 << 20) + 1),
+        DoNotRetryIOException.class,
         "exceeds the limit of 1048576 bytes");
   }
 
@@ -884,16 +891,19 @@ final class TableCallTest {
     table.put(put);
 
     assertSucceedsSoftly(
-        () -> table.delete(new Delete(KEY).addFamily(FAMILY)), "covers more than 65536 columns");
+        () -> table.delete(new Delete(KEY).addFamily(FAMILY)),
+        DoNotRetryIOException.class,
+        "covers more than 65536 columns");
 
     assertThat(table.exists(new Get(KEY))).isFalse();
   }
 
   /** Throws {@link MultipleFailuresError} only if {@code call} is refused with {@code message}. */
-  private static void assertSucceedsSoftly(ThrowingCallable call, String message) {
+  private static void assertSucceedsSoftly(
+      ThrowingCallable call, Class<? extends Exception> type, String message) {
     Throwable failure = catchThrowable(call);
     if (failure != null) {
-      assertThat(failure).isInstanceOf(DoNotRetryIOException.class).hasMessageContaining(message);
+      assertThat(failure).isInstanceOf(type).hasMessageContaining(message);
     }
     assertSoftly(softly -> softly.assertThat(failure).isNull());
   }
