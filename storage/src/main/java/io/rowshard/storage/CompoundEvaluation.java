@@ -346,13 +346,14 @@ final class CompoundEvaluation {
   }
 
   private long sumChangedBytes(ToIntFunction<Cell> getLength) {
-    return changedIndexes.stream()
-        .mapToLong(
-            index ->
-                Version.CELL_HEADER_BYTES
-                    + columns.getName(index).getLength()
-                    + (liveIndexes.get(index) ? getLength.applyAsInt(cells[index]) : 0))
-        .sum();
+    long byteCount = 0;
+    for (int index = changedIndexes.nextSetBit(0);
+        index >= 0;
+        index = changedIndexes.nextSetBit(index + 1)) {
+      byteCount += Version.CELL_HEADER_BYTES + columns.getName(index).getLength();
+      byteCount += liveIndexes.get(index) ? getLength.applyAsInt(cells[index]) : 0;
+    }
+    return byteCount;
   }
 
   private void encodeChanges(RedoRecord record) {
