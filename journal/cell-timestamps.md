@@ -55,3 +55,6 @@ The write time still never decreases. Once it is over 5 s ahead, cells get the c
 
 A replay raised pending records to the newest write in the runs, which a compaction can remove between the first application and the replay. Forbidding such compactions would have had to start before the range opens.
 The manifest instead keeps that time in `removed_write_millis`, only while no run has it. Tombstones and idempotency keys keep the write time, which only prolongs them. `CellTimeTest` covers all of this.
+
+**Open.** A run expires by its newest write time, and time windows follow it too. While that time is ahead, no window closes and no run is dropped, so only merges free the space of expired cells.
+A lower bound in the run's summary would need a new format. `runsOfCorrectedCellsAreDroppedWhenTheyExpire` is expected to fail.

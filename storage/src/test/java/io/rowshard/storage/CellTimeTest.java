@@ -4,6 +4,7 @@ import static io.rowshard.storage.StoreFixture.formatCell;
 import static io.rowshard.storage.TestMutation.encodeLong;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -28,6 +29,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The timestamps of cells in a range whose write time is ahead of the clock. */
 final class CellTimeTest {
@@ -145,6 +148,25 @@ final class CellTimeTest {
     assertThat(fixture.scanAll()).isEmpty();
     purgeRuns();
     assertThat(fixture.scanAll()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A run expires by its newest write time, which stays ahead",
+      withExceptions = MultipleFailuresError.class)
+  void runsOfCorrectedCellsAreDroppedWhenTheyExpire() {
+    writeWithClockAhead(LARGE_LEAD_MILLIS, TestMutation.deleteRow("row"));
+    fixture.setExpiry(Duration.ofMinutes(1), Duration.ofMinutes(1));
+    for (int index = 0; index < 5; index++) {
+      fixture.apply(TestMutation.put("row" + index, "c", "value"));
+      fixture.flush();
+    }
+
+    fixture.simulation.runFor(Duration.ofMinutes(10));
+    fixture.compact();
+
+    assertThat(fixture.scanAll()).isEmpty();
+    assertSoftly(softly -> softly.assertThat(fixture.store.getRuns()).hasSizeLessThanOrEqualTo(1));
   }
 
   @ParameterizedTest

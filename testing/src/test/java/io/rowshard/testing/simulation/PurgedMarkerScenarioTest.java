@@ -53,7 +53,10 @@ final class PurgedMarkerScenarioTest {
     startPurge();
     assertIncomplete("delete markers");
 
-    scenario.cluster.getNodes().forEach(node -> node.getMachine().jumpWallClock(Duration.ofHours(2)));
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(node -> node.getMachine().jumpWallClock(Duration.ofHours(2)));
     scenario.simulation.runFor(ClockFaults.READING_LIFETIME);
     assertIncomplete("delete markers");
 
