@@ -189,7 +189,7 @@ final class InjectedBugTest {
           new ScenarioTest(
               WrongClockScenarioTest.class, "cellOutlastsWrongClocksOnThreeSharedMachines");
       case LOCAL_CLOCK_TIMESTAMPS ->
-          new ScenarioTest(WrongClockScenarioTest.class, "ownerClockIsAheadDuringOneGet");
+          new ScenarioTest(WrongClockScenarioTest.class, "ownerClockIsAheadDuringOnePut");
       case TWO_SLOW_SERVERS_FILL_BUFFER ->
           new ScenarioTest(
               FaultIsolationScenarioTest.class,

@@ -7,6 +7,7 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.TableOptions;
@@ -122,6 +123,18 @@ final class WrongClockScenarioTest {
     assertThat(isRowVisible()).isTrue();
     scenario.getOwner().getMachine().jumpWallClock(ONE_YEAR.negated());
 
+    assertNewCellExpiresOnTime();
+  }
+
+  @Test
+  void ownerClockIsAheadDuringOnePut() {
+    scenario.getOwner().getMachine().jumpWallClock(ONE_YEAR);
+    scenario.save(Scenario.createPut("second"));
+    scenario.getOwner().getMachine().jumpWallClock(ONE_YEAR.negated());
+
+    assertThat(scenario.readRow().getTimestamp("value"))
+        .as("the value's timestamp")
+        .isCloseTo(scenario.observerProcess.getWallClockMillis(), within(2500L));
     assertNewCellExpiresOnTime();
   }
 
