@@ -325,8 +325,10 @@ class LogLeaseScenarioTest {
     assertThat(StatusReport.create(simulation.await(admin.getClusterStatus())).problems())
         .contains("6 servers ran after they were declared as stopped");
     simulation.await(admin.startPurge(Scenario.TABLE));
-    CompletableFuture<?> purge = admin.finishPurge(Scenario.TABLE, progress -> {});
+    List<String> progress = new ArrayList<>();
+    CompletableFuture<?> purge = admin.finishPurge(Scenario.TABLE, progress::add);
     simulation.runFor(GARBAGE_WAIT);
+    assertThat(progress).anyMatch(reason -> reason.contains("keeps its files"));
     assertThat(purge).isNotDone();
     assertThat(replicaCount.getAsLong()).isGreaterThanOrEqualTo(3);
 
