@@ -120,7 +120,7 @@ public final class Balancer {
     mergePlanner.colocateNeighbors();
     List<Share> shares =
         assigner.listHealthyServers().stream()
-            .filter(server -> server.contact.isEstablished() && !server.isDiskLate())
+            .filter(Balancer::canCommitMoves)
             .map(Share::new)
             .toList();
     if (shares.size() < 2) {
@@ -167,10 +167,16 @@ public final class Balancer {
                 target,
                 target.getRanges().size(),
                 meanCount,
-                assigner.isHealthy(target) ? "" : ", and is slow, silent or in quarantine");
+                assigner.isHealthy(target) && canCommitMoves(target)
+                    ? ""
+                    : ", and is slow, silent or in quarantine");
       }
     }
     return null;
+  }
+
+  private static boolean canCommitMoves(Server server) {
+    return server.contact.isEstablished() && !server.isDiskLate();
   }
 
   private static boolean mayReceiveRanges(Server server) {

@@ -84,6 +84,24 @@ class RollingRestartScenarioTest {
   }
 
   @Test
+  void undrainOfAServerWithASlowDiskNamesTheCause() {
+    startCluster(THREE_RACKS, /* isBalancing= */ true);
+    simulation.await(admin.drainServers(listAddresses(0)));
+    scenario
+        .cluster
+        .getServers()
+        .get(0)
+        .getMachine()
+        .getDisk()
+        .setExtraLatency(Duration.ofMillis(300));
+    isWriting = true;
+    writeRepeatedly();
+
+    assertThatThrownBy(() -> simulation.await(admin.undrainServers(listAddresses(0))))
+        .hasMessageContaining("is slow");
+  }
+
+  @Test
   void groupNeedsThreeRacks() {
     startCluster(List.of("a", "a", "a", "b", "b", "b"), /* isBalancing= */ false);
     assertRefused("needs 2 other racks", 0, 1);
