@@ -40,6 +40,9 @@ Heartbeats carried seven times. Without the catch-up, the limit of expiry is a m
 During a gap, a server reports no measured time, or a new term would reject the clocks and move timestamps back by the outage.
 Deriving the measured time from the servers' cluster times alone was rejected: a starting server's time can come from a minority of slow clocks, and the correct majority would then look like a step.
 
+The coordinator's own measured time follows the clocks into a gap. At first it stayed there after a correction, so the same term accepted a second wrong step of under 15 minutes, and cells expired early.
+Random sequences of steps and restarts found that. It now returns to the confirmed time when the gap closes.
+
 The other six each have one reader that no other value can serve: the two bounds for timestamps, the time of a starting server, the limit, the committed expiry time, and the time that a snapshot holds back.
 
 ## What remains
@@ -49,4 +52,4 @@ The other six each have one reader that no other value can serve: the two bounds
 - Only the term that has rejected a step can see its reversal. After a restart, the remaining gap may be the outage or a part of the step, so the operator decides with `--discard-step`.
 - A purge can still [wait for a deadline](bug-purge-hangs-after-clock-correction.md) that fast clocks have set.
 
-**Tests.** `TimeConfirmationScenarioTest`, `AcceptedClockStepScenarioTest`, and `UpgradeTest` on real processes.
+**Tests.** `TimeConfirmationScenarioTest`, `AcceptedClockStepScenarioTest`, `RandomTimeGapScenarioTest`, and `UpgradeTest` on real processes.

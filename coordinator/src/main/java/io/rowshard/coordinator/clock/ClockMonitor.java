@@ -288,6 +288,11 @@ public final class ClockMonitor {
     stepDetector.advanceTo(timeMillis);
   }
 
+  /** Forgets votes beyond {@code confirmedMillis}, so that a new step to their time is rejected. */
+  void discardUnconfirmedTime(long confirmedMillis) {
+    stepDetector.lowerTo(confirmedMillis);
+  }
+
   /** Makes all samples due, and returns the present monotonic time. */
   long requestNewSamples() {
     long nowNanos = loop.getMonotonicNanos();

@@ -25,6 +25,13 @@ final class ClockStepDetector {
     measuredTime.advanceTo(timeMillis);
   }
 
+  /** Lowers the measured time to {@code timeMillis}, if it exceeds that by more than its error. */
+  void lowerTo(long timeMillis) {
+    if (TimeGap.computeLengthMillis(measuredTime.getMillis(), timeMillis) != 0) {
+      measuredTime.setMillis(timeMillis);
+    }
+  }
+
   /** Returns by how much {@code timeMillis} is ahead of the measured time, or 0 if within error. */
   long getStepMillis(long timeMillis) {
     return TimeGap.computeLengthMillis(timeMillis, measuredTime.getMillis());

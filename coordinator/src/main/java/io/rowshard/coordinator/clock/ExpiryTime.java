@@ -126,6 +126,9 @@ public final class ExpiryTime {
     }
     if (!isVersion1() && votedMillis != 0) {
       updateStoredStep(time);
+      if (isPrecise(time) && getGapMillis() == 0) {
+        clocks.discardUnconfirmedTime(limit.getMillis());
+      }
     }
     if (!hasCaughtUp && time.getInitialMillis() != 0) {
       committer.runAfterCommit(() -> hasCaughtUp = true);

@@ -106,6 +106,20 @@ final class ClockStepScenarioTest {
     assertPutWithCurrentTimeIsVisible();
   }
 
+  @Test
+  void stepAfterTheCorrectionOfAGapIsRejected() {
+    setTimeToLive(Duration.ofMinutes(5));
+    restartWithClocksAhead();
+    simulation.runFor(Duration.ofSeconds(10));
+    stepClocks(nodes, STEP.negated());
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+
+    stepClocks(nodes, Duration.ofMinutes(10));
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+
+    assertThat(isRowVisible()).isTrue();
+  }
+
   /** No node can distinguish this from an outage of 40 days. */
   @Test
   void nothingExpiresEarlyAfterARestartWithAllClocksAhead() {
@@ -173,7 +187,7 @@ final class ClockStepScenarioTest {
 
   @Test
   void nextOwnerAcceptsWritesAndNoDelayedCopyAfterTheCorrection() {
-    setTimeToLive(Duration.ZERO); // The increment would otherwise be refused.
+    setTimeToLive(STEP.multipliedBy(2)); // A shorter one would make the counter disputed.
     restartWithClocksAhead();
     simulation.runFor(Duration.ofSeconds(15));
     scenario.save(createPut("updates the client's estimate of the time"));
@@ -230,7 +244,7 @@ final class ClockStepScenarioTest {
 
   /** Leaves an unacknowledged outcome whose deadline is ahead by {@code clockError}. */
   private void assertPurgeFinishesAfterCorrection(Duration clockError, boolean restartsNodes) {
-    setTimeToLive(Duration.ZERO); // The increment would otherwise be refused.
+    setTimeToLive(STEP.multipliedBy(2)); // A shorter one would make the counter disputed.
     nodes.forEach(Node::kill);
     stepClocks(nodes, clockError);
     nodes.forEach(Node::start);
