@@ -23,6 +23,10 @@
       <artifactId>rowshard-storage</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.rowshard</groupId>
       <artifactId>rowshard-simulator</artifactId>
       <scope>test</scope>

@@ -1,7 +1,5 @@
 package io.rowshard.server;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,14 +35,19 @@ public final class ServerMetrics {
   public final Counter outcomeEvictions;
   public final Counter markSpills;
   public final Counter deletedFiles;
+  public final Timer writeLatency;
+  public final Timer readLatency;
+  public final Timer loopLag;
+  public final Timer heartbeatGap;
 
   private final MeterRegistry registry;
-  private final Timer writeLatency;
-  private long maxWriteLatencyNanos;
 
   public ServerMetrics(MeterRegistry registry) {
     this.registry = registry;
     writeLatency = buildWriteLatencyTimer("rowshard.server.").register(registry);
+    readLatency = createTimer("read.latency", "Time from a get to its reply");
+    loopLag = createTimer("loop.lag", "Delay of a periodic timer on the event loop");
+    heartbeatGap = createTimer("heartbeat.gap", "Time between two answered heartbeats");
     writeRequests = createCounter("write.requests", "Write requests received");
     writeRows = createCounter("write.rows", "Mutations applied and committed");
     duplicateRows = createCounter("write.duplicates", "Retried mutations that were not reapplied");
@@ -76,28 +79,21 @@ public final class ServerMetrics {
   }
 
   public static Timer.Builder buildWriteLatencyTimer(String namePrefix) {
-    return Timer.builder(namePrefix + "write.latency")
-        .description("Time from a write request to its committed reply")
+    return buildTimer(
+        namePrefix + "write.latency", "Time from a write request to its committed reply");
+  }
+
+  private static Timer.Builder buildTimer(String name, String description) {
+    return Timer.builder(name)
+        .description(description)
         .serviceLevelObjectives(
-            LongStream.of(2, 5, 10, 20, 50, 100, 500, 2_000)
+            LongStream.of(2, 5, 10, 20, 50, 100, 200, 500, 2_000)
                 .mapToObj(Duration::ofMillis)
                 .toArray(Duration[]::new));
   }
 
-  /** Records a write of which {@code commitNanos} passed between its last step and its commit. */
-  public void recordWriteLatency(long latencyNanos, long commitNanos) {
-    writeLatency.record(latencyNanos, NANOSECONDS);
-    maxWriteLatencyNanos = Math.max(maxWriteLatencyNanos, commitNanos);
-  }
-
-  /**
-   * Returns the longest wait of a write for its commit since the last call. Time in the scheduler
-   * does not count, or one expensive client would make the whole server appear slow.
-   */
-  public long takeMaxWriteLatencyNanos() {
-    long latencyNanos = maxWriteLatencyNanos;
-    maxWriteLatencyNanos = 0;
-    return latencyNanos;
+  private Timer createTimer(String name, String description) {
+    return buildTimer("rowshard.server." + name, description).register(registry);
   }
 
   private Counter createCounter(String name, String description) {

@@ -26,6 +26,8 @@ import io.rowshard.server.cluster.HeartbeatSender;
 import io.rowshard.server.cluster.IdentityFile;
 import io.rowshard.server.cluster.ServerClock;
 import io.rowshard.server.lifecycle.RangeHost;
+import io.rowshard.server.load.CpuPressure;
+import io.rowshard.server.load.DelayMonitor;
 import io.rowshard.server.load.LoadMonitor;
 import io.rowshard.server.membership.MapService;
 import io.rowshard.server.membership.Membership;
@@ -87,6 +89,9 @@ public final class StorageServer {
     MemoryBudget budget = MemoryBudget.divide(config.memoryBytes());
     RpcServer clientRpc = new RpcServer(network, budget.responses().getLimitBytes());
     RpcServer peerRpc = new RpcServer(network, MAX_PENDING_PEER_BYTES);
+    ServerMetrics metrics = new ServerMetrics(registry);
+    DelayMonitor delays =
+        new DelayMonitor(loop, metrics, CpuPressure.start(heartbeatLoop)::getShare);
     ServerContext context =
         new ServerContext(
             config,
@@ -109,8 +114,8 @@ public final class StorageServer {
             () -> network.getCertificateExpiryMillis().orElse(Long.MAX_VALUE),
             new Admission(loop, budget, config.timeSliceNanos()),
             new TransferLimiter(budget.responses()),
-            new ServerMetrics(registry),
-            new LoadMonitor(registry, map, incarnation));
+            metrics,
+            new LoadMonitor(registry, map, delays, incarnation));
     MapService mapService =
         new MapService(
             context.loop(),
@@ -169,7 +174,12 @@ public final class StorageServer {
           credits.scheduleCheck();
           reads.scheduleCheck();
         });
-    clientRpc.register(Methods.GET, reads::handleGet);
+    clientRpc.register(
+        Methods.GET,
+        (request, responder) -> {
+          delays.trackRead(responder);
+          reads.handleGet(request, responder);
+        });
     clientRpc.register(Methods.GET_BATCH, reads::handleBatch);
     clientRpc.register(Methods.SCAN, reads::handleScan);
     clientRpc.register(

@@ -33,6 +33,7 @@ public final class SimulatedMachine {
   private long nanosPerReceivedFrame;
   private long nanosPerReceivedByte;
   private long maxStepWorkCount;
+  private @Nullable CpuSteal cpuSteal;
 
   SimulatedMachine(Simulation simulation, String host, int index, SplittableRandom random) {
     this.simulation = simulation;
@@ -114,6 +115,24 @@ public final class SimulatedMachine {
   /** Sets the speed of the CPU. It matters only in a simulation that counts work. */
   public void setNanosPerWorkUnit(int nanos) {
     nanosPerWorkUnit = nanos;
+  }
+
+  /**
+   * Withholds the CPU for about {@code share} of the time, in pauses of random length, as a busy
+   * hypervisor does. Unlike {@link SimulatedProcess#pause}, it applies to later processes too.
+   */
+  public void setCpuSteal(double share, Duration minPause, Duration maxPause) {
+    cpuSteal = new CpuSteal(random.split(), simulation.getNowNanos(), share, minPause, maxPause);
+  }
+
+  public void clearCpuSteal() {
+    cpuSteal = null;
+  }
+
+  /** Returns the simulation's time, or the end of the pause that withholds the CPU now. */
+  long getCpuResumeNanos() {
+    long nowNanos = simulation.getNowNanos();
+    return cpuSteal == null ? nowNanos : cpuSteal.getResumeNanos(nowNanos);
   }
 
   /**

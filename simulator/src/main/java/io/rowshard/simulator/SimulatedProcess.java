@@ -208,6 +208,8 @@ public final class SimulatedProcess implements EventLoop {
     }
     if (isPaused) {
       execute(() -> simulation.schedule(Duration.ZERO, () -> runOffLoop(task)));
+    } else if (machine.getCpuResumeNanos() > simulation.getNowNanos()) {
+      simulation.scheduleAt(machine.getCpuResumeNanos(), null, () -> runOffLoop(task));
     } else {
       simulation.traceHost(machine.getHost());
       task.run();

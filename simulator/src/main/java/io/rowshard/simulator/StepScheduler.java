@@ -66,6 +66,7 @@ final class StepScheduler {
   private void runReadyEvents() {
     simulation.traceHost(machine.getHost());
     while (!process.isPaused() && !readyEvents.isEmpty()) {
+      clockNanos = Math.max(clockNanos, machine.getCpuResumeNanos());
       if (clockNanos > simulation.getNowNanos()) {
         scheduleWakeUp();
         return;

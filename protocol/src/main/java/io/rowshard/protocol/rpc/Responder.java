@@ -14,6 +14,7 @@ public final class Responder<R> {
   private final RpcServer.Peer peer;
   private final Codec<R> codec;
   private final int callId;
+  private Runnable responseListener = () -> {};
 
   Responder(RpcServer.Peer peer, Codec<R> codec, int callId) {
     this.peer = peer;
@@ -42,6 +43,12 @@ public final class Responder<R> {
   /** Sends {@code response}, which is encoded before this returns. */
   public void respond(R response) {
     peer.send(Frames.OK, callId, codec, response);
+    responseListener.run();
+  }
+
+  /** Replaces the task that runs after {@link #respond}. */
+  public void setResponseListener(Runnable listener) {
+    responseListener = listener;
   }
 
   public void fail(Code code, String message) {

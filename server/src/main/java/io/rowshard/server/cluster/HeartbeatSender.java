@@ -107,10 +107,14 @@ public final class HeartbeatSender {
   private void replaceStatus(HeartbeatRequest nextStatus, long lifetimeNanos) {
     // The previous status still has the reports that the active coordinator has not received.
     HeartbeatRequest.Builder merged =
-        nextStatus.toBuilder()
-            .addAllFailedRangeIds(status.getFailedRangeIdsList())
-            .setMaxWriteLatencyMillis(
-                Math.max(nextStatus.getMaxWriteLatencyMillis(), status.getMaxWriteLatencyMillis()));
+        nextStatus.toBuilder().addAllFailedRangeIds(status.getFailedRangeIdsList());
+    if (isDeferred) {
+      merged
+          .setMaxWriteLatencyMillis(
+              Math.max(merged.getMaxWriteLatencyMillis(), status.getMaxWriteLatencyMillis()))
+          .setLoopDelayMillis(Math.max(merged.getLoopDelayMillis(), status.getLoopDelayMillis()))
+          .setDiskDelayMillis(Math.max(merged.getDiskDelayMillis(), status.getDiskDelayMillis()));
+    }
     if (merged.getRangeLoadsCount() == 0) {
       merged.addAllRangeLoads(status.getRangeLoadsList());
     }
@@ -147,13 +151,7 @@ public final class HeartbeatSender {
       }
     }
     if (!isDeferred) {
-      status =
-          status.toBuilder()
-              .clearFailedRangeIds()
-              .clearRangeLoads()
-              .clearLoad()
-              .clearMaxWriteLatencyMillis()
-              .build();
+      status = status.toBuilder().clearFailedRangeIds().clearRangeLoads().clearLoad().build();
     }
     if (activeIndex >= 0 && !isDeferred && loop.getMonotonicNanos() >= nextProbeNanos) {
       probeStandbys(request.toBuilder().clearRangeLoads().clearLoad().build());

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.rowshard.protocol.proto.DelayReport;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.LoadReport;
@@ -15,6 +16,7 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.load.DelayMonitor;
 import io.rowshard.server.range.Range;
 import io.rowshard.storage.StorageEngine;
 import java.util.List;
@@ -33,6 +35,9 @@ public final class Heartbeater {
   private final IdentityFile identity;
   private final LongSupplier certificateExpiryMillis;
   private final ServerMetrics metrics;
+  private final DelayMonitor delays;
+  private final DiskProbe diskProbe;
+  private final int serverId;
   private final int logId;
   private final SegmentService.Writer files;
   private final ReplicatedLog log;
@@ -42,6 +47,8 @@ public final class Heartbeater {
   /** The report for the next heartbeat. */
   private @Nullable LoadReport load;
 
+  private DelayReport delayReport = DelayReport.getDefaultInstance();
+  private boolean isListedAsSlow;
   private long lastSendNanos;
   private long lastResponseNanos;
   private double lastRowCount;
@@ -58,6 +65,8 @@ public final class Heartbeater {
       IdentityFile identity,
       LongSupplier certificateExpiryMillis,
       ServerMetrics metrics,
+      DelayMonitor delays,
+      int serverId,
       int logId,
       SegmentService.Writer files,
       RangeFailures rangeFailures,
@@ -70,6 +79,9 @@ public final class Heartbeater {
     this.identity = identity;
     this.certificateExpiryMillis = certificateExpiryMillis;
     this.metrics = metrics;
+    this.delays = delays;
+    this.diskProbe = new DiskProbe(loop, identity);
+    this.serverId = serverId;
     this.logId = logId;
     this.files = files;
     this.log = files.getLog();
@@ -92,7 +104,10 @@ public final class Heartbeater {
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
             .setLogStallMillis(toMillis(getStallNanos()))
-            .setMaxWriteLatencyMillis(toMillis(metrics.takeMaxWriteLatencyNanos()))
+            .setMaxWriteLatencyMillis(toMillis(delays.takeWriteDelayNanos()))
+            .setLoopDelayMillis(toMillis(delays.takeLoopDelayNanos()))
+            .setDiskDelayMillis(toMillis(diskProbe.takeDelayNanos(isListedAsSlow)))
+            .setDelays(delayReport)
             .addAllLateServerIds(segments.getLateServerIds())
             .setDiskTotalBytes(disk.totalBytes())
             .setDiskFreeBytes(disk.freeBytes())
@@ -118,10 +133,14 @@ public final class Heartbeater {
 
   public void setLoad(LoadReport load) {
     this.load = load;
+    delayReport = delays.endWindow();
   }
 
   public void handleResponse(HeartbeatResponse response, long roundTripNanos) {
-    lastResponseNanos = loop.getMonotonicNanos();
+    long nowNanos = loop.getMonotonicNanos();
+    metrics.heartbeatGap.record(nowNanos - lastResponseNanos, NANOSECONDS);
+    lastResponseNanos = nowNanos;
+    isListedAsSlow = response.getSlowServerIdsList().contains(serverId);
     this.roundTripNanos = roundTripNanos;
     clock.applyHeartbeat(response, roundTripNanos);
     metadataPressure = response.getMetadataPressure();

@@ -18,13 +18,19 @@ import java.util.List;
 public final class LoadMonitor {
   private final MeterRegistry registry;
   private final ClusterMap map;
+  private final DelayMonitor delays;
   private final WriteSampler sampler;
   private final Int2ObjectMap<TableMeters> metersByTableId = new Int2ObjectLinkedOpenHashMap<>();
 
-  public LoadMonitor(MeterRegistry registry, ClusterMap map, long seed) {
+  public LoadMonitor(MeterRegistry registry, ClusterMap map, DelayMonitor delays, long seed) {
     this.registry = registry;
     this.map = map;
+    this.delays = delays;
     sampler = new WriteSampler(seed);
+  }
+
+  public DelayMonitor getDelays() {
+    return delays;
   }
 
   WriteSampler getSampler() {

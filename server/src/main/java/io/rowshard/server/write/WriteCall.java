@@ -61,6 +61,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
   private final int requestBytes;
   private final boolean usesCredit;
   private final long startNanos;
+  private final long arrivalNanos;
   private final long groupDelayNanos;
   private final SessionId sessionId;
   private final ByteBuf response =
@@ -83,6 +84,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
     requestBytes = request.readableBytes();
     usesCredit = factory.admission.getCredits().startRequest(client, requestBytes);
     startNanos = factory.loop.getMonotonicNanos();
+    arrivalNanos = startNanos - factory.loadMonitor.getDelays().estimateWaitNanos(startNanos);
     groupDelayNanos =
         DelayBudget.getGroupNanos(factory.groupIntervalNanos, request.readUnsignedShort());
     sessionId = SessionId.read(request);
@@ -224,8 +226,13 @@ public final class WriteCall implements GroupCommitter.Waiter {
     releaseHeldReply();
     sendResponse();
     long nowNanos = factory.loop.getMonotonicNanos();
-    factory.metrics.writeRows.increment(load.recordCommit(nowNanos - startNanos));
-    factory.metrics.recordWriteLatency(nowNanos - startNanos, nowNanos - holdStartNanos);
+    factory.metrics.writeRows.increment(load.recordCommit(nowNanos - arrivalNanos));
+    long queuedNanos = holdStartNanos - startNanos;
+    long permittedNanos = Math.max(0, groupDelayNanos - queuedNanos);
+    factory
+        .loadMonitor
+        .getDelays()
+        .recordWrite(nowNanos - arrivalNanos, permittedNanos, queuedNanos);
   }
 
   @Override

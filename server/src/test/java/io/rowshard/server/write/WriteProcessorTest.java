@@ -34,6 +34,7 @@ import io.rowshard.server.FakeStore;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.MemoryBudget;
+import io.rowshard.server.load.DelayMonitor;
 import io.rowshard.server.load.LoadMonitor;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
@@ -100,7 +101,8 @@ final class WriteProcessorTest {
                 map,
                 admission,
                 metrics,
-                new LoadMonitor(new SimpleMeterRegistry(), map, 1),
+                new LoadMonitor(
+                    new SimpleMeterRegistry(), map, new DelayMonitor(loop, metrics, () -> 0), 1),
                 0),
             server.getNetwork().getAllocator(),
             ranges,

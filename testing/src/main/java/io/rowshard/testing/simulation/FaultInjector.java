@@ -300,6 +300,9 @@ final class FaultInjector {
         slow.setNanosPerWorkUnit(normalNanos * choices.chooseInt(10, 1_000));
         schedule.scheduleRepair(duration, () -> slow.setNanosPerWorkUnit(normalNanos));
       }
+      case CPU_STEAL ->
+          (choices.isChosen(0.5) ? List.of(server) : choices.chooseSubset(cluster.getNodes(), 0.8))
+              .forEach(node -> stealCpu(node.getMachine(), duration.plusSeconds(5)));
       case SLOW_TASK_QUEUE -> slowTaskQueue(server, duration.plusSeconds(3));
       case FOREIGN_CLIENT -> requireNonNull(formerCluster).issueRequests();
       case CLIENT_CRASH -> choices.chooseElement(clients).restart();
@@ -307,6 +310,19 @@ final class FaultInjector {
       case CLIENT_PAUSE ->
           schedule.scheduleRepair(duration, choices.chooseElement(clients).pause(duration));
     }
+  }
+
+  private void stealCpu(SimulatedMachine machine, Duration duration) {
+    int normalNanos = SimulatedMachine.DEFAULT_NANOS_PER_WORK_UNIT;
+    machine.setNanosPerWorkUnit(normalNanos * choices.chooseInt(1, 20));
+    machine.setCpuSteal(
+        choices.chooseCount(5, 90) / 100.0, Duration.ofMillis(5), Duration.ofMillis(150));
+    schedule.scheduleRepair(
+        duration,
+        () -> {
+          machine.setNanosPerWorkUnit(normalNanos);
+          machine.clearCpuSteal();
+        });
   }
 
   /** Copies every disk now. After {@code delay}, restarts all servers, each with a random fault. */

@@ -84,6 +84,10 @@ public enum FaultType {
   WRONG_CLOCK,
   /** Each step of a node takes up to 1,000 times as long. */
   SLOW_CPU,
+  /**
+   * One server, or any number of nodes, have a slower CPU that pauses for 5 to 150 ms at a time.
+   */
+  CPU_STEAL,
   /** I/O events and timers overtake a server's queued tasks, and its stores may close meanwhile. */
   SLOW_TASK_QUEUE,
   /** A client of a cluster that used the same addresses before issues requests. */
