@@ -2,6 +2,8 @@ package io.rowshard.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
+import com.google.common.net.InetAddresses;
 import io.rowshard.cli.node.DurationConverter;
 import io.rowshard.node.NodeState;
 import io.rowshard.runtime.Address;
@@ -20,7 +22,9 @@ import picocli.CommandLine.Parameters;
 /** {@code rowshard wait-ready}. */
 @Command(name = "wait-ready", description = "Waits until a node has joined its cluster.")
 final class WaitReadyCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "HOST:PORT", description = "The node's HTTP port.")
+  @Parameters(
+      paramLabel = "HOST:PORT",
+      description = "The node's configured host or its IP address, and its HTTP port.")
   private @Nullable String address;
 
   @Option(
@@ -54,12 +58,33 @@ final class WaitReadyCommand implements Callable<Integer> {
 
   private boolean isReady(Address target, @Nullable TlsCredentials credentials) {
     try {
+      NodeState state = NodeState.fetch(target, credentials);
+      if (!isRequestedNode(target.host(), state.host())) {
+        lastFailure =
+            "that name leads to the node with host=%s; correct its DNS record, or if it is an alias, pass the node's host or IP address"
+                .formatted(state.host());
+        return false;
+      }
       lastFailure = "it runs, but has not joined its cluster";
-      return NodeState.fetch(target, credentials).ready();
+      return state.ready();
     } catch (IOException e) {
       lastFailure = String.valueOf(e.getMessage());
       return false;
     }
+  }
+
+  /**
+   * An outdated DNS record can lead {@code requestedHost} to another node, so it must be that
+   * node's name, with or without a domain. An IP address or localhost involves no such record.
+   */
+  private static boolean isRequestedNode(String requestedHost, String nodeHost) {
+    String requestedLabels = Ascii.toLowerCase(requestedHost) + ".";
+    String nodeLabels = Ascii.toLowerCase(nodeHost) + ".";
+    return nodeHost.isEmpty()
+        || InetAddresses.isInetAddress(requestedHost)
+        || requestedLabels.equals("localhost.")
+        || requestedLabels.startsWith(nodeLabels)
+        || nodeLabels.startsWith(requestedLabels);
   }
 
   /** Parses a duration whose unit defaults to seconds. */

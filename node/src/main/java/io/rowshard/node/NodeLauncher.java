@@ -143,7 +143,7 @@ public final class NodeLauncher {
                     registry));
     runningServer = server;
     NodeLogProvider.followSettings(server::getClusterSettings);
-    return () -> new NodeState(PID, server.isReady(), false, config.getCoordinators());
+    return () -> createState(server.isReady(), /* isActive= */ false);
   }
 
   /** Runs after SIGTERM or SIGINT. A coordinator has nothing to prepare. */
@@ -175,8 +175,12 @@ public final class NodeLauncher {
             runtime,
             registry);
     NodeLogProvider.followSettings(coordinator::getClusterSettings);
-    return () ->
-        new NodeState(PID, coordinator.isReady(), coordinator.isActive(), config.getCoordinators());
+    return () -> createState(coordinator.isReady(), coordinator.isActive());
+  }
+
+  private NodeState createState(boolean isReady, boolean isActive) {
+    return new NodeState(
+        PID, config.getAddress().host(), isReady, isActive, config.getCoordinators());
   }
 
   private static @Nullable TlsCredentials loadVerifiedCredentials(NodeConfig config)

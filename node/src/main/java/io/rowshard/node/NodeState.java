@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The body of a node's {@code /health} and {@code /ready} responses.
  *
+ * @param host the host of the node's configured address, or empty for release 0.2.0
  * @param ready whether a server has joined the cluster, or a coordinator belongs to a quorum
  * @param active whether the node is the active coordinator
  * @param coordinators as the node is configured
  */
-public record NodeState(long pid, boolean ready, boolean active, List<Address> coordinators) {
+public record NodeState(
+    long pid, String host, boolean ready, boolean active, List<Address> coordinators) {
   private static final int TIMEOUT_MILLIS = 2_000;
 
   /** Requests the state of the node whose HTTP port is {@code address}. */
@@ -44,6 +46,7 @@ public record NodeState(long pid, boolean ready, boolean active, List<Address> c
               .split(new String(body.readNBytes(4096), StandardCharsets.UTF_8));
       return new NodeState(
           Long.parseLong(fields.getOrDefault("pid", "")),
+          fields.getOrDefault("host", ""),
           Boolean.parseBoolean(fields.get("ready")),
           Boolean.parseBoolean(fields.get("active")),
           Splitter.on(',')
@@ -58,7 +61,7 @@ public record NodeState(long pid, boolean ready, boolean active, List<Address> c
   }
 
   public String format() {
-    return "pid=%d\nready=%b\nactive=%b\ncoordinators=%s\n"
-        .formatted(pid, ready, active, Joiner.on(',').join(coordinators));
+    return "pid=%d\nhost=%s\nready=%b\nactive=%b\ncoordinators=%s\n"
+        .formatted(pid, host, ready, active, Joiner.on(',').join(coordinators));
   }
 }
