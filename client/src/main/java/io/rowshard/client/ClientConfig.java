@@ -24,6 +24,7 @@ public final class ClientConfig {
   private final @Nullable Consumer<WriteException> failureListener;
   private final @Nullable ClientResources resources;
   private final @Nullable TlsSettings tls;
+  private final @Nullable String impersonatedClient;
 
   private ClientConfig(Builder builder) {
     bootstrapServers = builder.bootstrapServers;
@@ -35,6 +36,7 @@ public final class ClientConfig {
     failureListener = builder.failureListener;
     resources = builder.resources;
     tls = builder.tls;
+    impersonatedClient = builder.impersonatedClient;
   }
 
   public static Builder builder() {
@@ -77,6 +79,10 @@ public final class ClientConfig {
     return tls;
   }
 
+  public @Nullable String getImpersonatedClient() {
+    return impersonatedClient;
+  }
+
   /** Builds a {@link ClientConfig}. Only {@link #bootstrapServers} is required. */
   public static final class Builder {
     private String bootstrapServers = "";
@@ -88,6 +94,7 @@ public final class ClientConfig {
     private @Nullable Consumer<WriteException> failureListener;
     private @Nullable ClientResources resources;
     private @Nullable TlsSettings tls;
+    private @Nullable String impersonatedClient;
 
     private Builder() {}
 
@@ -155,6 +162,16 @@ public final class ClientConfig {
     /** Connects with mutual TLS. By default connections are not encrypted. */
     public Builder tls(TlsSettings tls) {
       this.tls = requireNonNull(tls, "tls");
+      return this;
+    }
+
+    /**
+     * For the gateway: makes servers treat an admin or node certificate as that of the client
+     * {@code name}. They disregard this for other roles, and servers of 0.2.0 refuse to connect.
+     */
+    public Builder impersonateClient(String name) {
+      checkArgument(!name.isEmpty(), "the name of the impersonated client is empty");
+      impersonatedClient = name;
       return this;
     }
 

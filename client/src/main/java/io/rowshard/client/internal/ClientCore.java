@@ -53,6 +53,7 @@ public final class ClientCore {
   private final FailureLog failureLog;
   private final Network network;
   private final List<Address> bootstrapServers;
+  private final @Nullable String impersonatedClient;
   private final WritePipeline pipeline;
   private final WriteDeduplicator deduplicator;
   private final Operations operations;
@@ -81,6 +82,7 @@ public final class ClientCore {
     this.dispatcher = dispatcher;
     this.network = network;
     bootstrapServers = Address.parseList(config.getBootstrapServers());
+    impersonatedClient = config.getImpersonatedClient();
     context =
         new ClientContext(
             loop,
@@ -92,7 +94,7 @@ public final class ClientCore {
             config.getStallTimeout().toNanos(),
             new MetricCounters());
     failureLog = new FailureLog(context.counters(), dispatcher, config.getFailureListener());
-    cluster = Cluster.create(context, network, bootstrapServers);
+    cluster = Cluster.create(context, network, bootstrapServers, impersonatedClient);
     monitor = new HealthMonitor(context, cluster);
     pipeline = new WritePipeline(context, cluster, monitor, dispatcher, failureLog);
     deduplicator = new WriteDeduplicator(pipeline.getBuffer(), context.bufferBytes(), failureLog);
@@ -106,7 +108,7 @@ public final class ClientCore {
    * trusted; connections, routes and queues are rebuilt. May itself be interrupted and repeated.
    */
   public void restart(Throwable cause) {
-    cluster = cluster.recreate(context, network, bootstrapServers);
+    cluster = cluster.recreate(context, network, bootstrapServers, impersonatedClient);
     monitor = new HealthMonitor(context, cluster);
     reader = new RowReader(context, cluster, monitor, operations);
     context.counters().unhealthyServers = List.of();

@@ -31,8 +31,9 @@ import java.util.function.ToLongFunction;
  * To the caller, the expected node is then unreachable.
  */
 public final class ClusterNetwork implements Network {
-  public static final int PROTOCOL_VERSION = 5;
+  public static final int PROTOCOL_VERSION = 6;
   private static final int MIN_PROTOCOL_VERSION = 5;
+  private static final int IMPERSONATION_PROTOCOL_VERSION = 6;
 
   /** What the process that last answered a connection to an address has said of itself. */
   private record Peer(String releaseVersion, long certificateExpiryMillis) {}
@@ -83,6 +84,18 @@ public final class ClusterNetwork implements Network {
   /** Creates a client's network, which belongs for good to the cluster that answers it first. */
   public static ClusterNetwork createForClient(Network network) {
     return new ClusterNetwork(network, "", true, List.of());
+  }
+
+  /**
+   * Limits all connections to the grants of the client {@code name}. Call it before the first one.
+   * A node that cannot enforce the limit refuses them.
+   */
+  public void impersonateClient(String name) {
+    handshake =
+        handshake.toBuilder()
+            .setImpersonatedClient(name)
+            .setMinProtocolVersion(IMPERSONATION_PROTOCOL_VERSION)
+            .build();
   }
 
   /** Restricts all connections, open ones included, to {@code clusterId} from their next frame. */

@@ -47,8 +47,17 @@ public final class HeapLimitedCodec<T extends Message> implements Codec<T> {
 
   @Override
   public T decode(ByteBuf source) throws IOException {
-    addFieldBytes(CodedInputStream.newInstance(source.nioBuffer()), descriptor, 0, 0);
+    estimateFieldBytes(source);
     return delegate.decode(source);
+  }
+
+  /**
+   * Returns the heap that decoding {@code source} needs, without the content of strings and bytes.
+   *
+   * @throws RpcException if that exceeds the limit
+   */
+  public long estimateFieldBytes(ByteBuf source) throws IOException {
+    return addFieldBytes(CodedInputStream.newInstance(source.nioBuffer()), descriptor, 0, 0);
   }
 
   /**

@@ -230,7 +230,11 @@ final class VerifiedConnection implements Connection, Connection.Handler {
 
   @Override
   public PeerIdentity getPeerIdentity() {
-    return transport.getPeerIdentity();
+    PeerIdentity certified = transport.getPeerIdentity();
+    String impersonated = peer == null ? "" : peer.getImpersonatedClient();
+    return !impersonated.isEmpty() && certified.role().includes(PeerIdentity.Role.ADMIN)
+        ? new PeerIdentity(PeerIdentity.Role.CLIENT, impersonated)
+        : certified;
   }
 
   @Override

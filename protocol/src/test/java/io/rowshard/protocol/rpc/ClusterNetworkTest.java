@@ -19,6 +19,7 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Connection;
 import io.rowshard.runtime.Network;
+import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.SimulatedProcess;
@@ -173,6 +174,32 @@ final class ClusterNetworkTest {
   void unknownHintIsIgnored() throws IOException {
     simulation.await(callWithNestedField(openChannel(client, createNode("a")), 1000));
     assertThat(servedCount).isEqualTo(1);
+  }
+
+  @Test
+  void impersonationLimitsANodeToTheNamedClient() throws IOException {
+    client.impersonateClient("ingest");
+
+    assertThat(awaitFailure(callAdmin(openChannel(client, createNode("a")))))
+        .hasMessageContaining("certificate 'ingest' has role CLIENT");
+  }
+
+  @Test
+  void clientCannotImpersonateAnother() throws IOException {
+    caller.getMachine().setIdentity(new PeerIdentity(PeerIdentity.Role.CLIENT, "guest"));
+    client.impersonateClient("ingest");
+
+    assertThat(awaitFailure(callAdmin(openChannel(client, createNode("a")))))
+        .hasMessageContaining("certificate 'guest' has role CLIENT");
+  }
+
+  @Test
+  void impersonationIsRefusedByAReleaseThatWouldIgnoreIt() throws IOException {
+    assertThat(simulation.await(callAdmin(openLaterRelease(4)))).isNotNull();
+    client.impersonateClient("ingest");
+
+    assertThat(awaitFailure(callAdmin(openLaterRelease(4))))
+        .hasMessageContaining("protocol versions 4 to 5, but this process 6 to");
   }
 
   private ClusterNetwork createNode(String clusterId) {

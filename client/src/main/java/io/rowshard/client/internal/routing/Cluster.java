@@ -6,35 +6,53 @@ import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Network;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One client's view of the cluster, shared by its writes, reads and administrative calls. */
 public record Cluster(
     LocationCache cache, ServerChannels channels, ClusterClock clock, Locator locator) {
 
   public static Cluster create(
-      ClientContext context, Network network, List<Address> bootstrapServers) {
-    return create(context, network, bootstrapServers, "", new ClusterClock(context.loop()));
+      ClientContext context,
+      Network network,
+      List<Address> bootstrapServers,
+      @Nullable String impersonatedClient) {
+    return create(
+        context,
+        network,
+        bootstrapServers,
+        impersonatedClient,
+        "",
+        new ClusterClock(context.loop()));
   }
 
   /**
    * Returns a view of the same cluster that shares only the clock, whose deadlines never fall. It
    * also bootstraps from the known servers, since those in {@code bootstrapServers} may be gone.
    */
-  public Cluster recreate(ClientContext context, Network network, List<Address> bootstrapServers) {
+  public Cluster recreate(
+      ClientContext context,
+      Network network,
+      List<Address> bootstrapServers,
+      @Nullable String impersonatedClient) {
     List<Address> servers =
         Stream.concat(bootstrapServers.stream(), channels.getKnownServers().stream())
             .distinct()
             .toList();
-    return create(context, network, servers, channels.getClusterId(), clock);
+    return create(context, network, servers, impersonatedClient, channels.getClusterId(), clock);
   }
 
   private static Cluster create(
       ClientContext context,
       Network network,
       List<Address> bootstrapServers,
+      @Nullable String impersonatedClient,
       String clusterId,
       ClusterClock clock) {
     ClusterNetwork clusterNetwork = ClusterNetwork.createForClient(network);
+    if (impersonatedClient != null) {
+      clusterNetwork.impersonateClient(impersonatedClient);
+    }
     clusterNetwork.joinCluster(clusterId);
     clusterNetwork.addAliases(bootstrapServers);
     LocationCache cache = new LocationCache(clusterNetwork::setFallbackHost);

@@ -42,7 +42,7 @@ final class WriteFixture {
             policy,
             SECONDS.toNanos(2),
             new MetricCounters());
-    cluster = Cluster.create(context, process.getNetwork(), List.of());
+    cluster = Cluster.create(context, process.getNetwork(), List.of(), null);
     cluster.clock().addSample(process.getWallClockMillis(), 0);
     monitor = new HealthMonitor(context, cluster);
     CallbackDispatcher dispatcher = new CallbackDispatcher(process, process);
