@@ -3,6 +3,7 @@ package io.rowshard.testing.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import io.rowshard.cli.LocalNode;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowshardClient;
@@ -39,15 +40,10 @@ final class StaleCoordinatorDiskTest {
       assertThat(cluster.runCommand("status", "--timeout=1s").output())
           .contains("no live server has witnessed", "rowshard declare-lost");
       // A command that is refused must not end the wait.
-      CommandResult refusal =
-          cluster.runCommand(
-              Stream.concat(
-                      Stream.of("declare-lost", "--yes", "--timeout=1s"),
-                      oldServers.stream().map(cluster::getAddress))
-                  .toArray(String[]::new));
+      CommandResult refusal = declareLost(cluster, oldServers, "--timeout=1s");
       assertThat(current.getLogFile()).content().doesNotContain("without a witness");
       assertThat(refusal.exitCode()).isEqualTo(2);
-      assertThat(refusal.output()).contains("--machines-are-stopped");
+      assertThat(refusal.output()).contains("to witness them", "--machines-are-stopped");
       assertThat(newServers).noneMatch(LocalNode::isReady);
 
       cluster.start(oldServers.get(0));
@@ -73,6 +69,42 @@ final class StaleCoordinatorDiskTest {
         assertThat(client.get("table", KEY).orElseThrow().getValue("value")).isEqualTo(KEY);
       }
     }
+  }
+
+  @Test
+  void declarationOfStoppedMachinesEndsTheWaitForAWitness(@TempDir Path directory) {
+    try (TestCluster cluster =
+        TestCluster.start(
+            directory, TestPorts.BASE_PORT, 3, TestCluster.Routing.DIRECT, Map.of())) {
+      LocalNode active = cluster.waitForActiveCoordinator();
+      List<LocalNode> oldServers = List.copyOf(cluster.getServers());
+      cluster.kill(oldServers);
+      cluster.kill(
+          cluster.getCoordinators().stream()
+              .filter(node -> !node.equals(active))
+              .limit(1)
+              .toList());
+      List<LocalNode> newServers = Stream.generate(cluster::defineServer).limit(4).toList();
+      cluster.launch(newServers);
+      cluster.waitUntilLogged(active, "waits for a witness");
+
+      CommandResult result =
+          declareLost(cluster, oldServers, "--machines-are-stopped", "--timeout=10s");
+
+      assertThat(result.output()).contains("to witness them");
+      cluster.waitUntilLogged(active, "without a witness");
+      cluster.waitUntilReady(newServers);
+    }
+  }
+
+  private static CommandResult declareLost(
+      TestCluster cluster, List<LocalNode> servers, String... flags) {
+    return cluster.runCommand(
+        Streams.concat(
+                Stream.of("declare-lost", "--yes"),
+                Stream.of(flags),
+                servers.stream().map(cluster::getAddress))
+            .toArray(String[]::new));
   }
 
   private static RowshardClient connect(TestCluster cluster) {
