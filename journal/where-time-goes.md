@@ -4,3 +4,53 @@
 
 1. On 300 servers, 1a56ca9f had a p99 of 1.1 s without a fault. The link to the CPU that the hosts withheld is only inferred. Which servers are last, and why? One machine cannot show 1.2 million connections, or 300 independent hosts.
 2. A 30-server run comes first. It checks the scripts, and finds the smallest generators that do not limit the load.
+
+## Commit 72060568 on 300 servers
+
+One run: 300 servers, 60,000 ranges, 4,000 clients in 150 generators, and a time to live of 30 days on a new cluster. It saved 370 million rows, 2,000,021 a second, with no failed write and no wrong answer.
+Each server is pinned to 2 cores of a 3-core VM on shared hosts. The VM's network runs in user space on the same cores. A probe wrote to each server twice a second without a linger.
+`benchmark/machines` has the scripts. The load options were `--time-to-live 2592000 --ramp 70 --warm-up 20 --duration 130 --sample-fraction 0.0015 --verify-delay 10`.
+
+"Half", "90%" and "Last" are over the machines, or over the requests where a row says so. The steady phase is seconds 90 to 125.
+
+| Phase | Limit | Half | 90% | Last | Where the time went, up to 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| One write, by request | 7 ms | 23 ms | 89 ms | p99 325 ms; slowest 6.5 s | The mean inside the median server is 22 ms, in which it waits for its group and its slower follower | Starved machines; see below |
+| One write of the load, beyond the linger | 0 | | | The median second's p99 is 721 ms; longest stall 9.7 s | The median generator's p99 is 311 ms | The same, and starved generators |
+| Server CPU for a row | 40 µs | 61 µs | 75 µs | 111 µs | Of the median VM's 3 cores: 0.28 computing in Java, 0.14 in Java's system calls, **1.01 sending** in the VM's network, 0.12 idle with disk I/O pending, 0.21 withheld by the host, 1.19 idle | Compiling took twice the median's time; processors also differ by up to 2x |
+| One server's power cut: detection | 0.2 s | | | 0.6 s | A timer | |
+| The same: from the eviction until a new owner has opened its ranges (32 owners) | 0.1 s | 0.88 s | 1.12 s | 1.95 s | **Waiting for the log's holders 530 ms**, fence 170, flush 107, opening 46, replay 35 | The longest flush took 809 ms |
+| A rack of 100 is cut off: from the first to the last eviction | 4 s | 1.2 s | 7.0 s | 9.1 s | Waiting: after 52 evictions, the limit on missing servers held the rest for 3.3 s | The partition took 4 s to reach all machines |
+| The same: from the first eviction until a new owner has opened its ranges (189 owners) | 5 s | 12.7 s | 15.2 s | 20.8 s | Waiting for evictions, then **for log reads 3.8 s**, fences 1.5, flushes 1.1, opening 0.8, replay 0.3 | The longest log read took 13.7 s |
+
+### How the limits were counted
+
+- **A write** needs a round trip to the owner and one to its followers, at 3 ms each here, and a sync of under 1 ms. The server may also hold a lingered write for part of its linger, which costs its client nothing.
+- **CPU** is the roofline on TCP at day 30: 25,000 rows per CPU second, of which sockets take about a third. The table has the 294 servers that kept their load.
+- **Detection** must exceed the longest garbage collection (129 ms in earlier runs) and one heartbeat.
+- **One server's recovery** moved 92 MB, 2.9 MB to each owner. Six round trips and two commits take about 50 ms, and the replay that we measured 35 ms.
+- **A rack's recovery** cannot end before the partition is complete, after 4 s. It moved 8.8 GB, 46 MB to each owner, which take about 0.6 s to replay at the single server's rate.
+
+### The tail is a continuum of starved machines
+
+| CPU that the host withheld | Servers | Probe p50, ms | Probe p99, ms | Mean inside the server, ms |
+|---|---|---|---|---|
+| Under 5% | 113 | 19 | 132 | 19 |
+| 5 to 15% | 107 | 22 | 161 | 21 |
+| 15 to 30% | 52 | 33 | 308 | 31 |
+| 30 to 45% | 19 | 69 | 592 | 64 |
+| Over 45% | 7 | 185 | 4,863 | 129 |
+
+- **Our guess of "a few starved servers" was half wrong.** Without the worst 3, 10, 30 and 60 servers, the probe's p99 would be 292, 211, 166 and 144 ms. The few cause the stalls of many seconds, but a p99 of 150 ms needs a fifth of the fleet relieved.
+- **Shedding works, and came 30 s late.** One server took 700 ms with 206 ranges, 200 ms with 66, and 30 to 60 ms with 50, while its host withheld 55%.
+- **Starved VMs drop packets below the socket**, up to 2.6%. TCP then doubles its timeout, so single connections wait for 10 s while the server measures 0.7 s.
+- **Running servers were evicted eight times** in 255 s.
+- Servers on idle hosts also had a p99 of 132 ms. We infer that they wait for followers on other hosts; the probe's own machines add to it.
+
+### What follows
+
+The machines were not busy with our code: it took a seventh of their cores. So the order is to spread the slow machines' work (range counts and followers), to change how a recovery waits (log reads, and the limit on evictions), and to send fewer packets.
+
+### The generators
+
+The 30-server run used six generators of 8 cores. Its hosts withheld up to 38% from two of them, whose network then dropped packets: one had stalls of 14 s, and one failed 25 writes during the ramp. One large generator can thus set a run's tail, and the full run used 150 of 3 cores.
