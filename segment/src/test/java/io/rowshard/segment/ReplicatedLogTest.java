@@ -70,16 +70,77 @@ class ReplicatedLogTest {
   }
 
   @Test
-  void toleratesStallsThatEveryServerHas() {
-    for (int round = 0; round < 60; round++) {
-      Server server = cluster.servers.get(1 + round % 5);
-      server.process.pause();
-      cluster.simulation.schedule(ofMillis(60), server.process::resume);
+  void switchesAboutOnceASecondAmongStallsThatEveryServerHas() {
+    cluster.servers.stream()
+        .skip(1)
+        .forEach(server -> server.machine.setCpuSteal(0.4, ofMillis(5), ofMillis(150)));
+    long endNanos = cluster.simulation.getNowNanos() + ofSeconds(30).toNanos();
+
+    while (cluster.simulation.getNowNanos() < endNanos) {
       log.commitGroups(1);
-      cluster.simulation.runFor(ofMillis(500));
+      cluster.simulation.runFor(ofMillis(20));
     }
 
-    assertThat(log.owner.getCounter("log.switches.late")).isBetween(1L, 2L);
+    assertThat(log.owner.getCounter("log.switches.late")).isBetween(20L, 38L);
+  }
+
+  @Test
+  void leavesAFailedFollowerPromptlyAfterStallsOfOthers() {
+    for (int round = 0; round < 10; round++) {
+      Server server = cluster.servers.get(1 + round % 5);
+      server.process.pause();
+      cluster.simulation.schedule(ofMillis(120), server.process::resume);
+      log.commitGroups(1);
+      cluster.simulation.runFor(ofSeconds(1));
+    }
+    log.maxCommitNanos = 0;
+
+    findCurrentFollower().machine.cutPower();
+    log.commitGroups(1);
+
+    assertThat(Duration.ofNanos(log.maxCommitNanos)).isBetween(ofMillis(30), ofMillis(80));
+  }
+
+  @Test
+  void leavesAListedSlowFollowerOnceAndReturnsWhenItIsUnlisted() {
+    Server slowServer = holders.get(1);
+    log.owner.service.setSlowServerIds(List.of(slowServer.serverId));
+    cluster.simulation.runFor(ofSeconds(1));
+    long startBytes = slowServer.getCounter("log.bytes");
+
+    log.commitGroups(300);
+
+    assertThat(slowServer.getCounter("log.bytes")).isEqualTo(startBytes);
+    assertThat(log.owner.getCounter("log.rolls.slow")).isOne();
+
+    log.owner.service.setSlowServerIds(List.of());
+    log.commitGroups(300);
+
+    assertThat(slowServer.getCounter("log.bytes")).isGreaterThan(startBytes);
+    log.assertRecoverable(slowServer);
+  }
+
+  @Test
+  void staysOnItsSegmentWhenAllServersAreListedAsSlow() {
+    log.owner.service.setSlowServerIds(
+        cluster.servers.stream().map(server -> server.serverId).toList());
+    int commitCount = log.manifestCommitCount;
+    cluster.simulation.runFor(ofSeconds(30));
+
+    assertThat(log.manifestCommitCount - commitCount).isLessThan(3);
+    log.commitGroups(100);
+    assertThat(log.owner.getCounter("log.rolls.slow")).isZero();
+  }
+
+  /** Commits one group to find a server that receives it. */
+  private Server findCurrentFollower() {
+    List<Server> others = cluster.servers.subList(1, cluster.servers.size());
+    List<Long> startBytes = others.stream().map(each -> each.getCounter("log.bytes")).toList();
+    log.commitGroups(1);
+    return others.stream()
+        .filter(each -> each.getCounter("log.bytes") > startBytes.get(others.indexOf(each)))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

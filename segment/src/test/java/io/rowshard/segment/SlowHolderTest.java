@@ -66,6 +66,27 @@ final class SlowHolderTest {
   }
 
   @Test
+  void listedSlowServerGetsNoRunAndNoRead() {
+    List<FileInfo> files = awaitRuns(startRuns(log, WriteClass.MERGE, 4, MIB));
+    TestLog readerLog = cluster.openLog(cluster.getServer(5)).warmUp();
+    for (TestLog each : List.of(log, readerLog)) {
+      each.owner.service.setSlowServerIds(List.of(1));
+    }
+
+    assertThat(awaitRuns(startRuns(log, WriteClass.MERGE, 4, MIB)))
+        .noneMatch(file -> file.getServerIdsList().contains(1));
+
+    cluster.getServer(1).process.pause();
+    assertThat(files).anyMatch(file -> !file.getServerIdsList().contains(5));
+    for (FileInfo file : files) {
+      simulation
+          .await(readerLog.writer.getRunFiles().read(file, 0, 100, RunFiles.Priority.FOREGROUND))
+          .release();
+    }
+    assertThat(readerLog.owner.getCounter("reads.hedged")).isZero();
+  }
+
+  @Test
   void mergeFailsWhenItsHolderMakesNoProgress() {
     cluster.getServer(3).getDisk().setExtraLatency(ofSeconds(60));
     List<CompletableFuture<FileInfo>> files = startRuns(log, WriteClass.MERGE, 4, MIB);

@@ -67,6 +67,11 @@ public record ClientContext(
     return stepNanos == 0 ? nanos : nanos - nanos % stepNanos;
   }
 
+  /** Returns the wait for a reply after which a newer map may mean that its server has failed. */
+  public long getSlowReplyNanos() {
+    return tuning.lateNanos() / 4;
+  }
+
   /** Returns the interval at which a client reassesses the servers that it waits for. */
   public long getHealthCheckIntervalNanos() {
     return tuning.lateNanos() / 8;

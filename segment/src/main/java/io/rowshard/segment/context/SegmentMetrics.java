@@ -11,6 +11,7 @@ public final class SegmentMetrics {
   public final Counter logBytes;
   public final Counter barriers;
   public final Counter lateSwitches;
+  public final Counter slowRolls;
   public final Counter failureSwitches;
   public final Counter recycledFiles;
   public final Counter authoritativeLengths;
@@ -36,6 +37,7 @@ public final class SegmentMetrics {
     syncs = registerCounter("syncs", "Synced writes of groups to local log replicas");
     logBytes = registerCounter("log.bytes", "Bytes written to local log replicas, with padding");
     barriers = registerCounter("log.barriers", "Barriers sent to confirm ownership");
+    slowRolls = registerCounter("log.rolls.slow", "Segments left because a holder is slow");
     lateSwitches = registerCounter("log.switches.late", "Switches to a spare after a late replica");
     failureSwitches =
         registerCounter("log.switches.failed", "Segments left after a replica was lost");

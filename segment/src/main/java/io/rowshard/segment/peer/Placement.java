@@ -1,5 +1,7 @@
 package io.rowshard.segment.peer;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import static java.util.stream.Collectors.toSet;
 
 import io.rowshard.protocol.Limits;
@@ -53,6 +55,7 @@ public final class Placement {
   private final Suspects failedServers;
   private final SilentRacks silentRacks;
   private final Int2LongMap downSinceNanos = new Int2LongOpenHashMap();
+  private IntSet slowServerIds = IntSet.of();
   private int localServerId;
   private long serversVersion;
   private @Nullable View view;
@@ -83,6 +86,15 @@ public final class Placement {
     serversVersion++;
     view = null;
     downSinceNanos.keySet().removeIf(this::isLive);
+  }
+
+  /** Replaces the servers that the coordinator finds slow. They count as suspects. */
+  public void setSlowServerIds(List<Integer> serverIds) {
+    slowServerIds = new IntOpenHashSet(serverIds);
+  }
+
+  public boolean isSlow(int serverId) {
+    return slowServerIds.contains(serverId);
   }
 
   public void reportLate(int serverId) {
@@ -169,7 +181,7 @@ public final class Placement {
     return lateServers.getServerIds();
   }
 
-  /** Returns whether a server was late or failed recently, or its rack is silent. */
+  /** Returns whether a server is slow, was late or failed recently, or its rack is silent. */
   public boolean isSuspect(int serverId) {
     return getPenalty(serverId) >= SUSPECT_PENALTY;
   }
@@ -334,7 +346,7 @@ public final class Placement {
     }
     ServerInfo server = map.getServer(serverId);
     boolean active = server != null && Topology.acceptsNewFiles(server);
-    boolean suspect = lateServers.contains(serverId) || failedServers.contains(serverId);
+    boolean suspect = isSlow(serverId) || lateServers.contains(serverId) || failedServers.contains(serverId);
     return (active ? 0 : INACTIVE_PENALTY) + (suspect ? SUSPECT_PENALTY : 0);
   }
 

@@ -215,8 +215,8 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   }
 
   /**
-   * Leaves segments that have lost a replica or span too few racks, and keeps a current segment and
-   * enough spares.
+   * Leaves segments that have lost a replica, have a slow one or span too few racks, and keeps a
+   * current segment and enough spares.
    */
   void maintainSegments() {
     if (closed) {
@@ -237,6 +237,10 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
       tryRoll(NO_SERVER, /* allowFallback= */ true);
     } else if (catalog.isRetired(current.getInfo()) && !spares.hasRetiredSpare()) {
       tryRoll(this::isOtherSuspect, /* allowFallback= */ false);
+    } else if (current.getReplicas().stream()
+            .anyMatch(replica -> placement.isSlow(replica.getServerId()))
+        && tryRoll(id -> placement.isSlow(id) || isOtherSuspect(id), /* allowFallback= */ false)) {
+      context.metrics().slowRolls.increment();
     } else if (spares.areAllSparesReady()
         && placement.countRacks(current.getReplicas()) < spares.countAvailableRacks()) {
       tryRoll(this::isOtherSuspect, /* allowFallback= */ false);
@@ -446,6 +450,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
           lateServerIds,
           NANOSECONDS.toMillis(nowNanos - call.getSentNanos()));
       context.metrics().lateSwitches.increment();
+      latenessPolicy.recordSwitch(call, nowNanos);
     }
     maintainSegments();
   }

@@ -193,9 +193,8 @@ final class OpenSegment {
           method,
           request,
           acknowledged -> {
-            long nowNanos = context.getNowNanos();
-            call.acknowledge(replicaIndex, nowNanos);
-            latenessPolicy.recordLatency(serverId, call, nowNanos);
+            call.acknowledge(replicaIndex, context.getNowNanos());
+            latenessPolicy.recordAcknowledgement(call);
             if (!abandoned && !peers.isLocal(serverId) && call.tryRecordRemoteResponse()) {
               // A delay that all remote replicas share is probably that of the local machine.
               context.scheduler().recordAppendDelay(call.getLatencyNanos());

@@ -165,15 +165,16 @@ final class RunReader {
         Longs.constrainToRange(latencyNanos - medianLatencyNanos, -stepNanos, stepNanos);
   }
 
-  /** Lower is better. */
+  /** Lower is better. A slow local server may be short of CPU, and a remote read would cost more. */
   int rankReplica(long fileId, int serverId) {
+    boolean isLocal = peers.isLocal(serverId);
     return (healthMonitor.isDamaged(fileId, serverId) ? 16 : 0)
         + (placement.isLive(serverId) && !placement.getSilentRacks().containsServer(serverId)
             ? 0
             : 8)
         + (failedServers.contains(serverId) ? 4 : 0)
-        + (lateServers.contains(serverId) ? 2 : 0)
-        + (peers.isLocal(serverId) ? 0 : 1);
+        + (lateServers.contains(serverId) || (!isLocal && placement.isSlow(serverId)) ? 2 : 0)
+        + (isLocal ? 0 : 1);
   }
 
   private final class HedgedRead {

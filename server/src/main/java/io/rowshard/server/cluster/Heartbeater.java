@@ -141,6 +141,7 @@ public final class Heartbeater {
     metrics.heartbeatGap.record(nowNanos - lastResponseNanos, NANOSECONDS);
     lastResponseNanos = nowNanos;
     isListedAsSlow = response.getSlowServerIdsList().contains(serverId);
+    segments.setSlowServerIds(response.getSlowServerIdsList());
     this.roundTripNanos = roundTripNanos;
     clock.applyHeartbeat(response, roundTripNanos);
     metadataPressure = response.getMetadataPressure();

@@ -39,6 +39,8 @@ enum InjectedBug {
   NO_DEADLINE_CHECK,
   SESSION_RELEASED_EARLY,
   UNSLICED_TASKS,
+  UNLIMITED_SWITCHES,
+  VERSION_HINT_IGNORED,
   NO_PREFIX_RULE,
   NEW_NONCE_ON_RETRY,
   UNKNOWN_REPORTED_AS_NOT_APPLIED,
@@ -298,6 +300,10 @@ enum InjectedBug {
           replaceUses("coordinator.service.WatchService", "sendResponse", "getNumber", "$_ = 2;");
       case NEW_METADATA_BEFORE_FINALIZATION ->
           prependCode("coordinator.metadata.Metadata", "raiseFormatVersion", "$1 = 5;");
+      case UNLIMITED_SWITCHES ->
+          replaceBody("segment.writer.LatenessPolicy", "getDelayNanos", "return baseNanos;");
+      case VERSION_HINT_IGNORED ->
+          replaceBody("client.internal.routing.Locator", "recordAnnouncement", "return false;");
       case NO_FILE_ID_FLOOR ->
           replaceUses(
               "coordinator.metadata.Metadata",

@@ -50,11 +50,8 @@ final class FaultIsolationScenarioTest {
         .isLessThanOrEqualTo(TARGET_LATENCY);
   }
 
-  /** The random settings include this timeout. About a fifth of the seeds miss the target. */
+  /** The random settings include this timeout. */
   @Test
-  @ExpectedToFail(
-      value = "A log can switch several times to segments that a paused server holds",
-      withExceptions = MultipleFailuresError.class)
   void otherRangesMeetTheTargetWithALongerTimeoutOfLogWrites() {
     SegmentConfig segment =
         SegmentConfig.builder()
@@ -67,7 +64,7 @@ final class FaultIsolationScenarioTest {
           new Scenario(100 * seed + index, UNLABELLED_RACKS, server -> server.segment(segment));
       Duration latency = measureHealthyLatency(scenario, PAUSED, PAUSED);
 
-      assertSoftly(softly -> softly.assertThat(latency).isLessThanOrEqualTo(TARGET_LATENCY));
+      assertThat(latency).isLessThanOrEqualTo(TARGET_LATENCY);
     }
   }
 

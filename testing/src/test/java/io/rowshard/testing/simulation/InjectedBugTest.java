@@ -195,6 +195,16 @@ final class InjectedBugTest {
               FaultIsolationScenarioTest.class,
               "twoPausedServersFailNoWriteToOtherRanges",
               Kind.HEALTHY_RANGE_STALLED.name());
+      case UNLIMITED_SWITCHES ->
+          new ScenarioTest(
+              CpuStealScenarioTest.class,
+              "stallsOfAllServersCauseFewSwitchesAndNoEviction",
+              "the late switches");
+      case VERSION_HINT_IGNORED ->
+          new ScenarioTest(
+              AnnouncedFailoverScenarioTest.class,
+              "sparseClientsLeaveAnEvictedServerAfterOneSlowReply",
+              "the latency of the put");
       case NO_NODE_CHECK ->
           new ScenarioTest(
               AddressSwapScenarioTest.class,

@@ -50,7 +50,21 @@ public final class HealthMonitor {
 
   /** Schedules the check whether a request that was sent at {@code sendNanos} is late. */
   public void recordRequest(long sendNanos) {
-    checkBy(context.alignTimeout(sendNanos + context.tuning().lateNanos()));
+    checkBy(context.alignTimeout(sendNanos + getFirstCheckDelayNanos()));
+  }
+
+  /** Returns the age of a request at which a healthy server needs a check. */
+  long getFirstCheckDelayNanos() {
+    return locator.hasAnnouncedChange()
+        ? context.getSlowReplyNanos()
+        : context.tuning().lateNanos();
+  }
+
+  /** Records the map version in a reply, which may announce the failover of another server. */
+  public void recordMapVersion(MonitoredServer server, long mapVersion) {
+    if (locator.recordAnnouncement(server.getChannel(), mapVersion)) {
+      checkNow();
+    }
   }
 
   public void recordReadReply(MonitoredServer server) {

@@ -177,10 +177,15 @@ public final class MonitoredServer {
       boolean isOverdue = channel == null || nowNanos - oldestRequestNanos >= lateNanos;
       handleEvent(isOverdue ? Event.OVERDUE_REQUEST : Event.ON_TIME);
     }
+    boolean isSlow = nowNanos - oldestRequestNanos >= context.getSlowReplyNanos();
+    if (isWatched && isSlow && channel != null && locator.hasAnnouncedChange()) {
+      locator.watchAnnouncedEviction(channel.getAddress());
+    }
     if (state == ServerState.HEALTHY) {
       return isWatched
           ? Math.min(
-              Math.min(oldestRequestNanos, nowNanos) + lateNanos,
+              Math.min(oldestRequestNanos, nowNanos)
+                  + (isSlow ? lateNanos : monitor.getFirstCheckDelayNanos()),
               checkHeldRequests(locator, nowNanos))
           : Long.MAX_VALUE;
     }

@@ -60,8 +60,8 @@ public final class Locator {
   private @Nullable MapFetch fetch;
   private @Nullable Address lastSource;
 
-  /** The server of an eviction poll has passed its silence checks, so it gets the replacement. */
-  private @Nullable RpcChannel replacedPollChannel;
+  /** The source of the next fetch: one that has just replied, or has held an eviction poll. */
+  private @Nullable RpcChannel preferredChannel;
 
   /** Whether the last fetch has failed, or its answer was too old for a waiter. */
   private boolean needsOtherSource;
@@ -96,6 +96,12 @@ public final class Locator {
 
   /** The consecutive long polls whose server went silent, as when a whole rack fails. */
   private int silentPollCount;
+
+  /** The newest version that a reply has named, and the latest server that named it. */
+  private long announcedVersion;
+
+  private @Nullable RpcChannel announcer;
+  private boolean hasAnnouncedChange;
 
   private long redirectVersion;
   private int redirectCount;
@@ -160,7 +166,7 @@ public final class Locator {
   public void watchMap(long waitStartNanos) {
     hasUnservedWatch = true;
     if (fetch != null && fetch.request.getWaitsForServerChange()) {
-      replacedPollChannel = fetch.channel;
+      preferredChannel = fetch.channel;
       endFetch(fetch);
     }
     if (fetch == null) {
@@ -203,6 +209,49 @@ public final class Locator {
     if (fetch == null
         || context.getNowNanos() - fetch.getLastFrameNanos() >= context.tuning().unhealthyNanos()) {
       watchEviction(waitStartNanos);
+    }
+  }
+
+  /** Records the map version of a reply, and returns whether it is news that the cache lacks. */
+  public boolean recordAnnouncement(RpcChannel channel, long mapVersion) {
+    if (mapVersion < announcedVersion) {
+      return false;
+    }
+    boolean isNew = mapVersion > announcedVersion;
+    announcedVersion = mapVersion;
+    announcer = channel;
+    if (isNew) {
+      hasAnnouncedChange = announcedVersion > cache.getOldestVersion();
+    }
+    return isNew && hasAnnouncedChange;
+  }
+
+  /** Returns whether a reply has named a newer map than the cached one. */
+  public boolean hasAnnouncedChange() {
+    return hasAnnouncedChange;
+  }
+
+  /**
+   * Asks at once whether an announced change has evicted a server, because {@code slowServer} owes a
+   * reply. After any other change the poll stays pending and covers the next eviction. So however
+   * often the map changes and replies are slow, a client sends few requests.
+   */
+  public void watchAnnouncedEviction(Address slowServer) {
+    long nowNanos = context.getNowNanos();
+    if (announcer == null || announcer.getAddress().equals(slowServer)) {
+      return;
+    }
+    if (fetch != null
+        && fetch.isLongPoll()
+        && fetch.channel.getAddress().equals(slowServer)
+        && nowNanos - fetch.startNanos >= context.getSlowReplyNanos()) {
+      endFetch(fetch);
+    }
+    if (fetch == null) {
+      hasUnservedWatch = true;
+      preferredChannel = announcer;
+      watchStartNanos = Math.max(watchStartNanos, nowNanos);
+      timer.runBy(getFetchDueNanos());
     }
   }
 
@@ -362,7 +411,7 @@ public final class Locator {
         silentPollCount > 0
             ? channels.chooseLastResponder(lastSource)
             : channels.choosePreferred(findPreferredSource(), lastSource);
-    replacedPollChannel = null;
+    preferredChannel = null;
     lastSource = channel.getAddress();
     MapFetch started =
         new MapFetch(
@@ -384,7 +433,7 @@ public final class Locator {
   private @Nullable RpcChannel findPreferredSource() {
     return waiters.needsCurrentMap() && !needsOtherSource
         ? channels.getLastUsedChannel()
-        : replacedPollChannel;
+        : preferredChannel;
   }
 
   private boolean hasOutdatedRoutes() {
@@ -436,6 +485,7 @@ public final class Locator {
     boolean isChanged = isCurrent && update.getVersion() > cache.getOldestVersion();
     if (isCurrent) {
       cache.apply(finished.request.getTableNamesList(), deniedTables, update);
+      hasAnnouncedChange = announcedVersion > cache.getOldestVersion();
       channels.identifyBootstrapServers();
       cache.recordTableAges(response.getAgeNanosByTableIdMap(), nowNanos);
     }
