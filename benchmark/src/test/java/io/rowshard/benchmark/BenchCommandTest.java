@@ -188,6 +188,14 @@ final class BenchCommandTest {
     Path second = directory.resolve("part1");
 
     Summary merged = runToSummary(store, "merge " + first + " " + second);
+    assertThat(merged.slowestServers())
+        .extracting(Summary.ServerWrites::address)
+        .containsExactlyInAnyOrder(InMemoryStore.FIRST_SERVER, InMemoryStore.SECOND_SERVER);
+    assertThat(
+            merged.slowestServers().stream()
+                .mapToLong(server -> server.writes().latency().count())
+                .sum())
+        .isEqualTo(merged.writeLatency().count());
     // 4,500 rows are due: half a second's for the ramp and one second's after it.
     assertThat(merged.savedCount() + merged.unissuedCount()).isBetween(4_200L, 4_800L);
     assertThat(merged.savedCount())

@@ -38,6 +38,8 @@ public final class LoadGenerator {
   /** How long before a watch's window its server's ranges are looked up. */
   private static final int OWNERSHIP_LEAD_SECONDS = 2;
 
+  private static final int OWNER_REFRESH_SECONDS = 3;
+
   /** How long after the delivery timeout a missing outcome counts as a wrong answer. */
   private static final int DRAIN_MARGIN_SECONDS = 60;
 
@@ -47,6 +49,7 @@ public final class LoadGenerator {
   private final Verifiers verifiers;
   private final ProgressListener listener;
   private final WatchedRanges watchedRanges;
+  private final RangeOwners owners;
   private final BackendClient[] clients;
   private final Map<Long, Long> allocatedBytesByThread = new HashMap<>();
 
@@ -62,6 +65,8 @@ public final class LoadGenerator {
     this.verifiers = verifiers;
     this.listener = listener;
     watchedRanges = new WatchedRanges(workload, backend);
+    owners = new RangeOwners(workload.tables(), backend);
+    owners.refreshOwners();
     clients = new BackendClient[(int) clientSlice.getLength()];
   }
 
@@ -84,11 +89,12 @@ public final class LoadGenerator {
   /** Returns when every write has an outcome in the history. */
   public Measurements run(RunClock clock) {
     Recorder recorder = new Recorder(workload, clock);
-    ExecutorService background = Threads.createPool("monitor", 2, 1);
+    ExecutorService background = Threads.createPool("monitor", 3, 1);
     try (ReadIssuer reads =
         new ReadIssuer(workload, recorder, verifiers.answers(), watchedRanges, clock)) {
       WriteIssuer writes =
-          new WriteIssuer(workload, clock, verifiers, recorder, reads, watchedRanges);
+          new WriteIssuer(workload, clock, verifiers, recorder, reads, watchedRanges, owners);
+      background.execute(() -> followOwners(clock));
       CompletableFuture<Void> sampler =
           CompletableFuture.runAsync(() -> sampleSeconds(clock, recorder), background);
       CompletableFuture<Void> refresher =
@@ -157,6 +163,19 @@ public final class LoadGenerator {
                 listener.onStatus("keeping the initial ranges of " + watches.get(index) + ": " + e);
               }
             });
+  }
+
+  private void followOwners(RunClock clock) {
+    for (int second = OWNER_REFRESH_SECONDS;
+        second < workload.phases().getEndSecond() && !Thread.currentThread().isInterrupted();
+        second = clock.toSecond(System.nanoTime()) + OWNER_REFRESH_SECONDS) {
+      clock.sleepUntil(second);
+      try {
+        owners.refreshOwners();
+      } catch (RuntimeException e) {
+        listener.onStatus("attributing writes to the previous owners of their ranges: " + e);
+      }
+    }
   }
 
   private void sampleSeconds(RunClock clock, Recorder recorder) {

@@ -26,6 +26,7 @@ final class Recorder {
   /** For each table and initial range, when it last saved a write of this process. */
   private final Map<WriteKind, long[]> lastSavedNanos = new EnumMap<>(WriteKind.class);
 
+  private final WriteStatistics discardedWrites = new WriteStatistics();
   private WriteStatistics recentWrites = new WriteStatistics();
   private volatile long completedCount;
 
@@ -49,6 +50,7 @@ final class Recorder {
       WriteKind kind,
       long position,
       int group,
+      @Nullable String serverAddress,
       long scheduledNanos,
       long nowNanos,
       @Nullable Throwable failure) {
@@ -58,7 +60,12 @@ final class Recorder {
     long stallNanos = Math.min(latencyNanos, nowNanos - savedNanos[range]);
     int second = clock.toSecond(scheduledNanos);
     WriteStatistics writes = measurements.getWrites(group, second);
+    WriteStatistics serverWrites =
+        serverAddress != null && phases.isMeasured(second)
+            ? measurements.getServerWrites(serverAddress)
+            : discardedWrites;
     if (failure == null) {
+      serverWrites.recordSaved(kind, latencyNanos, stallNanos);
       savedNanos[range] = nowNanos;
       writes.recordSaved(kind, latencyNanos, stallNanos);
       recentWrites.recordSaved(kind, latencyNanos, stallNanos);
@@ -66,6 +73,7 @@ final class Recorder {
         measurements.getWriteLatency().recordNanos(latencyNanos);
       }
     } else {
+      serverWrites.recordError(kind, stallNanos);
       writes.recordError(kind, stallNanos);
       recentWrites.recordError(kind, stallNanos);
       measurements.recordErrorMessage(failure);

@@ -40,6 +40,7 @@ final class WriteIssuer {
   private final Recorder recorder;
   private final ReadIssuer reads;
   private final WatchedRanges watchedRanges;
+  private final RangeOwners owners;
   private final Writes writes;
   private final RowContents contents;
   private final int runId;
@@ -56,12 +57,14 @@ final class WriteIssuer {
       Verifiers verifiers,
       Recorder recorder,
       ReadIssuer reads,
-      WatchedRanges watchedRanges) {
+      WatchedRanges watchedRanges,
+      RangeOwners owners) {
     this.clock = clock;
     this.verifiers = verifiers;
     this.recorder = recorder;
     this.reads = reads;
     this.watchedRanges = watchedRanges;
+    this.owners = owners;
     writes = new Writes(workload);
     contents = new RowContents(workload);
     runId = workload.runId();
@@ -150,6 +153,7 @@ final class WriteIssuer {
     private final long rowId;
     private final long position;
     private final int group;
+    private final @Nullable String serverAddress;
     private final long counterFloor;
 
     PendingWrite(long writeId, long scheduledNanos, @Nullable Semaphore completion) {
@@ -160,6 +164,7 @@ final class WriteIssuer {
       rowId = writes.getRowId(kind, writeId);
       position = writes.getPosition(kind, rowId);
       group = watchedRanges.getGroup(kind, position, clock.toSecond(scheduledNanos));
+      serverAddress = owners.findOwner(kind, position);
       counterFloor = kind == WriteKind.INCREMENT ? verifiers.answers().getCounterFloor(rowId) : 0;
     }
 
@@ -198,7 +203,7 @@ final class WriteIssuer {
                   new CompletedPut(writeId, outcome, scheduledNanos, nowNanos));
         }
       }
-      recorder.recordWrite(kind, position, group, scheduledNanos, nowNanos, cause);
+      recorder.recordWrite(kind, position, group, serverAddress, scheduledNanos, nowNanos, cause);
       if (completion != null) {
         completion.release();
       }

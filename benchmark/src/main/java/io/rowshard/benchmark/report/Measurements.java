@@ -1,5 +1,6 @@
 package io.rowshard.benchmark.report;
 
+import java.util.Map;
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Measurements {
   private NavigableMap<Integer, ClientCounters> countersBySecond = new TreeMap<>();
   private NavigableMap<Integer, NavigableMap<Integer, WriteStatistics>> writesByGroupAndSecond =
       new TreeMap<>();
+  private NavigableMap<String, WriteStatistics> writesByServer = new TreeMap<>();
 
   /** Returns the latency beyond the linger of saved writes scheduled in the measured phase. */
   public LatencyHistogram getWriteLatency() {
@@ -77,6 +79,15 @@ public final class Measurements {
         .computeIfAbsent(second, unused -> new WriteStatistics());
   }
 
+  /** Returns the mutable statistics of the measured writes to a server's ranges. */
+  public WriteStatistics getServerWrites(String serverAddress) {
+    return writesByServer.computeIfAbsent(serverAddress, unused -> new WriteStatistics());
+  }
+
+  Map<String, WriteStatistics> getWritesByServer() {
+    return writesByServer;
+  }
+
   /** Returns the sum over [fromSecond, toSecond) of the groups in [fromGroup, toGroup). */
   public WriteStatistics sumWrites(int fromGroup, int toGroup, int fromSecond, int toSecond) {
     WriteStatistics sum = new WriteStatistics();
@@ -106,6 +117,7 @@ public final class Measurements {
         .limit(MAX_MESSAGE_COUNT - (long) errorMessages.size())
         .forEach(errorMessages::add);
     other.countersBySecond.forEach(this::addCounters);
+    other.writesByServer.forEach((address, writes) -> getServerWrites(address).add(writes));
     other.writesByGroupAndSecond.forEach(
         (group, seconds) ->
             seconds.forEach((second, writes) -> getWrites(group, second).add(writes)));

@@ -1,5 +1,6 @@
 package io.rowshard.benchmark.report;
 
+import java.util.List;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import io.rowshard.benchmark.workload.Watch;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints results as text. */
 public final class ReportPrinter {
+  private static final int SLOWEST_SERVER_COUNT = 5;
+
   private final PrintWriter output;
 
   public ReportPrinter(PrintWriter output) {
@@ -46,6 +49,7 @@ public final class ReportPrinter {
     }
     printLine("latency beyond linger", "%s", formatLatency(summary.writeLatency()));
     printLine("longest stall", "%,.0f ms", summary.longestStallMillis());
+    printServerWrites(summary.slowestServers());
     printLine("get latency", "%s", formatLatency(summary.getLatency()));
     printLine("scan latency", "%s", formatLatency(summary.scanLatency()));
     printLine(
@@ -86,6 +90,28 @@ public final class ReportPrinter {
         verification.wrongCount(),
         verification.incompleteCount());
     verification.messages().forEach(message -> printLine("", "%s", message));
+  }
+
+  private void printServerWrites(List<Summary.ServerWrites> servers) {
+    for (int index = 0; index < Math.min(servers.size(), SLOWEST_SERVER_COUNT); index++) {
+      printServerWrites(index == 0 ? "slowest servers" : "", servers.get(index));
+    }
+    if (servers.size() > SLOWEST_SERVER_COUNT) {
+      printServerWrites("median server", servers.get(servers.size() / 2));
+    }
+  }
+
+  private void printServerWrites(String label, Summary.ServerWrites server) {
+    Summary.Group writes = server.writes();
+    printLine(
+        label,
+        "%s: p50 %,.0f, p99 %,.0f, max %,.0f ms; %,d saved, %,d errors",
+        server.address(),
+        writes.latency().p50Millis(),
+        writes.latency().p99Millis(),
+        writes.latency().maxMillis(),
+        writes.latency().count(),
+        writes.errorCount());
   }
 
   private void printServer(Summary.Server server) {

@@ -1,5 +1,6 @@
 package io.rowshard.benchmark.report;
 
+import java.util.Comparator;
 import io.rowshard.benchmark.backend.NodeCounters;
 import io.rowshard.benchmark.workload.Phases;
 import io.rowshard.benchmark.workload.Watch;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The figures of a run. Rates and latencies cover the measured phase, and error counts the whole
  * run. Write latencies are beyond the linger.
  *
+ * @param slowestServers the writes to each server's ranges, by descending p99
  * @param server null unless the result covers every process of the run
  * @param smallBuffers the writes of the small-buffer clients in the measured seconds outside all
  *     watches; null if the run has no such client
@@ -32,6 +34,7 @@ public record Summary(
     double locationRequestsPerClient,
     double clientCpuMicrosPerRow,
     double clientAllocatedBytesPerRow,
+    List<ServerWrites> slowestServers,
     @Nullable Server server,
     List<WatchSummary> watches,
     @Nullable Group smallBuffers,
@@ -93,6 +96,8 @@ public record Summary(
     }
   }
 
+  public record ServerWrites(String address, Group writes) {}
+
   /** The writes scheduled in a watch's window. {@code others} excludes every watched server. */
   public record WatchSummary(
       Watch watch,
@@ -129,12 +134,20 @@ public record Summary(
         divide(measured.locationRequestCount(), result.getClientCount()),
         divide(measured.cpuMillis() * 1_000, measured.savedCount()),
         divide(measured.allocatedKibibytes() * 1_024, measured.savedCount()),
+        listSlowestServers(measurements),
         usage == null ? null : summarizeServers(usage, phases, measurements, savedCount),
         IntStream.range(0, result.workload().checks().watches().size())
             .mapToObj(index -> summarizeWatch(result, index))
             .toList(),
         hasSmallBuffers(result) ? summarizeSmallBuffers(result) : null,
         result.verification());
+  }
+
+  private static List<ServerWrites> listSlowestServers(Measurements measurements) {
+    return measurements.getWritesByServer().entrySet().stream()
+        .map(entry -> new ServerWrites(entry.getKey(), Group.from(entry.getValue())))
+        .sorted(Comparator.comparingDouble(server -> -server.writes.latency.p99Millis))
+        .toList();
   }
 
   private static boolean hasSmallBuffers(RunResult result) {

@@ -45,6 +45,7 @@ public final class StatusCommand implements Callable<Integer> {
                 formatSummary(report),
                 formatServers(report),
                 String.join("\n", report.replicas().actions()),
+                formatSlowestServers(report),
                 formatTables(report),
                 formatBusiestRanges(report),
                 formatBusiestRows(report),
@@ -129,6 +130,20 @@ public final class StatusCommand implements Callable<Integer> {
                         server.id(),
                         server.rack().isEmpty() ? "-" : server.rack()))
             .toList());
+  }
+
+  private static String formatSlowestServers(StatusReport report) {
+    return formatSection(
+        List.of("SLOWEST SERVER", "WRITE P50", "WRITE P99", "GET P50", "GET P99", "CPU PRESSURE"),
+        report.listSlowestServers().stream().limit(BUSIEST_COUNT),
+        server ->
+            List.of(
+                server.address(),
+                formatLatency(server.delays().writeP50Millis()),
+                formatLatency(server.delays().writeP99Millis()),
+                formatLatency(server.delays().readP50Millis()),
+                formatLatency(server.delays().readP99Millis()),
+                server.delays().cpuPressurePercent() + "%"));
   }
 
   private static String formatTables(StatusReport report) {

@@ -136,6 +136,7 @@ public final class ClusterReport {
         // A write that still waits for its commit has no measured latency yet.
         .setMaxWriteLatencyMillis(
             Math.max(heartbeat.getMaxWriteLatencyMillis(), heartbeat.getLogStallMillis()))
+        .setDelays(heartbeat.getDelays())
         .setDiskTotalBytes(heartbeat.getDiskTotalBytes())
         .setDiskFreeBytes(heartbeat.getDiskFreeBytes())
         .setRepairBacklogRunCount(heartbeat.getRepairBacklogRunCount())

@@ -67,6 +67,7 @@ public record StatusReport(
       int openingRangeCount,
       long rowsPerSecond,
       int maxWriteLatencyMillis,
+      ServerDelays delays,
       long diskTotalBytes,
       long diskFreeBytes,
       ReplicaSummary.Counts replicas,
@@ -144,6 +145,21 @@ public record StatusReport(
             status.getReplicas(), serverId -> requireNonNull(addresses.get(serverId))));
   }
 
+  /**
+   * Returns the servers that have had requests or are marked as slow: the latter first, and
+   * otherwise by descending p99.
+   */
+  public List<Server> listSlowestServers() {
+    Predicate<Server> isSlow = server -> server.state().equals("slow");
+    return servers.stream()
+        .filter(isSlow.or(server -> server.delays().getHighestP99Millis() > 0))
+        .sorted(
+            Comparator.comparing(isSlow::test)
+                .thenComparingDouble(server -> server.delays().getHighestP99Millis())
+                .reversed())
+        .toList();
+  }
+
   public JsonNode toJson() {
     return MAPPER.valueToTree(this);
   }
@@ -160,6 +176,7 @@ public record StatusReport(
         status.getOpeningRangeCount(),
         Math.round(status.getRowsPerSecond()),
         status.getMaxWriteLatencyMillis(),
+        ServerDelays.create(status.getDelays()),
         status.getDiskTotalBytes(),
         status.getDiskFreeBytes(),
         ReplicaSummary.Counts.create(status.getReplicas()),

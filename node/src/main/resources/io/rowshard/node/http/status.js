@@ -157,6 +157,8 @@ function renderServers(servers) {
     ["Ranges", (server) => formatCount(server.range_count), "number"],
     ["Opening", (server) => formatCount(server.opening_range_count), "number"],
     ["Rows/s", whileUp((server) => formatCount(server.rows_per_second)), "number"],
+    ["Write p99", whileUp((server) => formatLatency(server.delays.write_p99_millis)), "number"],
+    ["CPU pressure", whileUp((server) => `${server.delays.cpu_pressure_percent}%`), "number"],
     ["Highest latency", whileUp((server) => formatMillis(server.max_write_latency_millis)), "number"],
     ["Disk free", whileUp((server) => formatBytes(server.disk_free_bytes)), "number"],
     ["Replicas", (server) => listDefects(server).join(", ") || "intact", "", (server) => listDefects(server).length > 0],

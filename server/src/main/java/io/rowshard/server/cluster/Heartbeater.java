@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import io.rowshard.protocol.proto.DelayReport;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.LoadReport;
@@ -47,7 +46,6 @@ public final class Heartbeater {
   /** The report for the next heartbeat. */
   private @Nullable LoadReport load;
 
-  private DelayReport delayReport = DelayReport.getDefaultInstance();
   private boolean isListedAsSlow;
   private long lastSendNanos;
   private long lastResponseNanos;
@@ -107,7 +105,7 @@ public final class Heartbeater {
             .setMaxWriteLatencyMillis(toMillis(delays.takeWriteDelayNanos()))
             .setLoopDelayMillis(toMillis(delays.takeLoopDelayNanos()))
             .setDiskDelayMillis(toMillis(diskProbe.takeDelayNanos(isListedAsSlow)))
-            .setDelays(delayReport)
+            .setDelays(delays.getReport())
             .addAllLateServerIds(segments.getLateServerIds())
             .setDiskTotalBytes(disk.totalBytes())
             .setDiskFreeBytes(disk.freeBytes())
@@ -133,7 +131,7 @@ public final class Heartbeater {
 
   public void setLoad(LoadReport load) {
     this.load = load;
-    delayReport = delays.endWindow();
+    delays.endWindow();
   }
 
   public void handleResponse(HeartbeatResponse response, long roundTripNanos) {

@@ -27,6 +27,7 @@ public final class DelayMonitor {
   private final ServerMetrics metrics;
   private final DoubleSupplier cpuPressure;
   private final LagSampler sampler;
+  private final DelayReport.Builder report = DelayReport.newBuilder();
   private double arrivalFraction;
 
   // Since the last heartbeat status.
@@ -113,13 +114,13 @@ public final class DelayMonitor {
     return lagNanos;
   }
 
-  /** Reports the window that has just ended, and starts the next. */
-  public DelayReport endWindow() {
-    return DelayReport.newBuilder()
-        .setWrites(takeSummary(writeMicros))
-        .setReads(takeSummary(readMicros))
-        .setCpuPressure((float) cpuPressure.getAsDouble())
-        .build();
+  /** Ends the window that {@link #getReport} covers, and starts the next. */
+  public void endWindow() {
+    report.setWrites(takeSummary(writeMicros)).setReads(takeSummary(readMicros));
+  }
+
+  public DelayReport getReport() {
+    return report.setCpuPressure((float) cpuPressure.getAsDouble()).build();
   }
 
   private static LatencySummary takeSummary(Histogram micros) {

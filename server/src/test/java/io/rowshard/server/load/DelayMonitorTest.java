@@ -35,7 +35,8 @@ final class DelayMonitorTest {
       simulation.runFor(Duration.ofMillis(1));
     }
 
-    DelayReport report = monitor.endWindow();
+    monitor.endWindow();
+    DelayReport report = monitor.getReport();
 
     assertThat((long) report.getWrites().getP99Micros())
         .isCloseTo(trueMicros.getValueAtPercentile(99), withinPercentage(25));
@@ -55,7 +56,7 @@ final class DelayMonitorTest {
 
     assertThat(monitor.estimateWaitNanos(loop.getMonotonicNanos())).isZero();
     assertThat(monitor.takeLoopDelayNanos()).isZero();
-    assertThat(monitor.endWindow().getCpuPressure()).isZero();
+    assertThat(monitor.getReport().getCpuPressure()).isZero();
   }
 
   @Test

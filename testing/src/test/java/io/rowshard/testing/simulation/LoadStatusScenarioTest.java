@@ -29,6 +29,29 @@ class LoadStatusScenarioTest {
   }
 
   @Test
+  void starvedServerIsNamedAsTheSlowest() {
+    Node owner = scenario.getOwner();
+    owner.getMachine().setCpuSteal(0.3, Duration.ofMillis(5), Duration.ofMillis(60));
+    for (int i = 0; i < 1_100; i++) {
+      var unusedWrite = scenario.client.write(createFleetPut(i % 10 + "-" + i));
+      var unusedPut = scenario.client.write(createPut("value"));
+      var unusedRead = scenario.client.get(Scenario.TABLE, Scenario.KEY);
+      simulation.runFor(Duration.ofMillis(10));
+    }
+
+    List<StatusReport.Server> slowest =
+        StatusReport.create(simulation.await(scenario.getAdmin().getClusterStatus()))
+            .listSlowestServers();
+
+    assertThat(slowest).hasSizeGreaterThan(1);
+    assertThat(slowest.get(0).address()).isEqualTo(SimulatedCluster.getClientAddress(owner));
+    assertThat(slowest.get(0).delays().writeP99Millis()).isBetween(25.0, 150.0);
+    assertThat(slowest.get(0).delays().readP99Millis()).isBetween(25.0, 150.0);
+    assertThat(slowest.get(0).delays().cpuPressurePercent()).isBetween(20, 40);
+    assertThat(slowest.get(1).delays().cpuPressurePercent()).isZero();
+  }
+
+  @Test
   void loadIsSummedOverServersAndEndsWithTheWrites() {
     ClientCore worker = scenario.addClient("worker", Scenario.DELIVERY_TIMEOUT);
     for (int i = 0; i < 2_400; i++) {
