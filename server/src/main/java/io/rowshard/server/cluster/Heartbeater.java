@@ -98,15 +98,17 @@ public final class Heartbeater {
     long nowNanos = loop.getMonotonicNanos();
     double rowCount = metrics.writeRows.count();
     SegmentService.DiskStatus disk = segments.getDiskStatus();
+    List<Integer> lateServerIds = segments.getLateServerIds();
+    boolean isDiskSuspect = isListedAsSlow || lateServerIds.contains(serverId);
     HeartbeatRequest.Builder request =
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
             .setLogStallMillis(toMillis(getStallNanos()))
             .setMaxWriteLatencyMillis(toMillis(delays.takeWriteDelayNanos()))
             .setLoopDelayMillis(toMillis(delays.takeLoopDelayNanos()))
-            .setDiskDelayMillis(toMillis(diskProbe.takeDelayNanos(isListedAsSlow)))
+            .setDiskDelayMillis(toMillis(diskProbe.takeDelayNanos(isDiskSuspect)))
             .setDelays(delays.getReport())
-            .addAllLateServerIds(segments.getLateServerIds())
+            .addAllLateServerIds(lateServerIds)
             .setDiskTotalBytes(disk.totalBytes())
             .setDiskFreeBytes(disk.freeBytes())
             .setDiskFull(disk.full())
