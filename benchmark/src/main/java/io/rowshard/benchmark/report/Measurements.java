@@ -1,9 +1,9 @@
 package io.rowshard.benchmark.report;
 
-import java.util.Map;
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 

@@ -1,11 +1,11 @@
 package io.rowshard.benchmark.report;
 
-import java.util.List;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import io.rowshard.benchmark.workload.Watch;
 import io.rowshard.benchmark.workload.Workload;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.rowshard.benchmark.report;
 
-import java.util.Comparator;
 import io.rowshard.benchmark.backend.NodeCounters;
 import io.rowshard.benchmark.workload.Phases;
 import io.rowshard.benchmark.workload.Watch;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;

@@ -30,7 +30,8 @@ final class RecorderTest {
 
   @Test
   void stallExcludesTheLingerAndIdleTime() {
-    recorder.recordWrite(WriteKind.PUT, 0, 0, "a:1", 5_000 * MILLISECOND, 6_200 * MILLISECOND, null);
+    recorder.recordWrite(
+        WriteKind.PUT, 0, 0, "a:1", 5_000 * MILLISECOND, 6_200 * MILLISECOND, null);
     assertThat(recorder.copyMeasurements().sumWrites(0, 10).getLongestStallMillis())
         .isEqualTo(1_000);
   }
@@ -38,7 +39,8 @@ final class RecorderTest {
   @Test
   void aBacklogThatKeepsMovingIsLatencyButNotAStall() {
     for (int second = 1; second <= 4; second++) {
-      recorder.recordWrite(WriteKind.PUT, 0, 0, "a:1", 0, (200 + second * 1_000L) * MILLISECOND, null);
+      recorder.recordWrite(
+          WriteKind.PUT, 0, 0, "a:1", 0, (200 + second * 1_000L) * MILLISECOND, null);
     }
     Measurements measurements = recorder.copyMeasurements();
     assertThat(measurements.sumWrites(0, 10).getLongestStallMillis()).isEqualTo(1_000);

@@ -1,7 +1,5 @@
 package io.rowshard.segment.peer;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import static java.util.stream.Collectors.toSet;
 
 import io.rowshard.protocol.Limits;
@@ -15,6 +13,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -346,7 +346,8 @@ public final class Placement {
     }
     ServerInfo server = map.getServer(serverId);
     boolean active = server != null && Topology.acceptsNewFiles(server);
-    boolean suspect = isSlow(serverId) || lateServers.contains(serverId) || failedServers.contains(serverId);
+    boolean suspect =
+        isSlow(serverId) || lateServers.contains(serverId) || failedServers.contains(serverId);
     return (active ? 0 : INACTIVE_PENALTY) + (suspect ? SUSPECT_PENALTY : 0);
   }
 

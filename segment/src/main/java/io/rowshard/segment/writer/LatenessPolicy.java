@@ -54,12 +54,20 @@ final class LatenessPolicy {
    * at least as long again as their peers took, which is what a spare would need.
    */
   long getTimeoutNanos(ReplicatedCall call, long nowNanos) {
-    long delayNanos = getDelayNanos(nowNanos) + call.getBacklogBytes() * NANOS_PER_BYTE;
-    if (call.getAcknowledgedCount() == 1) {
-      // The only answer is usually the local one, and says nothing about the network.
-      delayNanos = 2 * Math.max(delayNanos, majorityLatencyNanos);
-    }
+    long transferNanos = call.getBacklogBytes() * NANOS_PER_BYTE;
+    long delayNanos =
+        call.getAcknowledgedCount() == 1
+            ? getSoleTimeoutNanos(transferNanos, nowNanos)
+            : getDelayNanos(nowNanos) + transferNanos;
     return call.getLatencyNanos() + Math.max(delayNanos, call.getLatencyNanos());
+  }
+
+  /**
+   * Returns the timeout of an operation that has no peer to compare with. A call's only answer is
+   * usually the local one, and says nothing about the network.
+   */
+  long getSoleTimeoutNanos(long transferNanos, long nowNanos) {
+    return 2 * Math.max(getDelayNanos(nowNanos) + transferNanos, majorityLatencyNanos);
   }
 
   private long getDelayNanos(long nowNanos) {

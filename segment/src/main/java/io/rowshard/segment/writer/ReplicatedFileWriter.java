@@ -78,6 +78,11 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   }
 
   @Override
+  public void recordDiskProbe(long delayNanos) {
+    suspectProber.recordDiskProbe(delayNanos);
+  }
+
+  @Override
   public Set<Long> takeUnreachableFileIds() {
     Set<Long> fileIds = Set.copyOf(unreachableFileIds);
     unreachableFileIds.clear();

@@ -165,7 +165,9 @@ final class RunReader {
         Longs.constrainToRange(latencyNanos - medianLatencyNanos, -stepNanos, stepNanos);
   }
 
-  /** Lower is better. A slow local server may be short of CPU, and a remote read would cost more. */
+  /**
+   * Lower is better. A slow local server may be short of CPU, and a remote read would cost more.
+   */
   int rankReplica(long fileId, int serverId) {
     boolean isLocal = peers.isLocal(serverId);
     return (healthMonitor.isDamaged(fileId, serverId) ? 16 : 0)

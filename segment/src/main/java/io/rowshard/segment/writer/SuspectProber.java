@@ -16,10 +16,14 @@ import java.util.List;
 final class SuspectProber {
   private static final int PROBES_PER_SUSPICION = 4;
 
+  /** Fewer consecutive late probes are usual on a machine that is short of CPU. */
+  private static final int MIN_LATE_DISK_PROBE_COUNT = 4;
+
   private final SegmentContext context;
   private final WriterContext writer;
   private final LatenessPolicy latenessPolicy;
   private EventLoop.Timer nextRound;
+  private long lateDiskProbeCount;
 
   SuspectProber(SegmentContext context, WriterContext writer, LatenessPolicy latenessPolicy) {
     this.context = context;
@@ -30,6 +34,15 @@ final class SuspectProber {
 
   void close() {
     nextRound.cancel();
+  }
+
+  /** Once all logs have left a slow disk, it has no running operation that a probe could await. */
+  void recordDiskProbe(long delayNanos) {
+    boolean isLate = delayNanos > latenessPolicy.getSoleTimeoutNanos(0, context.getNowNanos());
+    lateDiskProbeCount = isLate ? lateDiskProbeCount + 1 : 0;
+    if (lateDiskProbeCount >= MIN_LATE_DISK_PROBE_COUNT) {
+      writer.placement().renewSuspicion(writer.placement().getLocalServerId());
+    }
   }
 
   private EventLoop.Timer scheduleRound() {

@@ -99,14 +99,16 @@ public final class Heartbeater {
     double rowCount = metrics.writeRows.count();
     SegmentService.DiskStatus disk = segments.getDiskStatus();
     List<Integer> lateServerIds = segments.getLateServerIds();
-    boolean isDiskSuspect = isListedAsSlow || lateServerIds.contains(serverId);
+    long diskDelayNanos =
+        diskProbe.takeDelayNanos(isListedAsSlow || lateServerIds.contains(serverId));
+    files.recordDiskProbe(diskDelayNanos);
     HeartbeatRequest.Builder request =
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
             .setLogStallMillis(toMillis(getStallNanos()))
             .setMaxWriteLatencyMillis(toMillis(delays.takeWriteDelayNanos()))
             .setLoopDelayMillis(toMillis(delays.takeLoopDelayNanos()))
-            .setDiskDelayMillis(toMillis(diskProbe.takeDelayNanos(isDiskSuspect)))
+            .setDiskDelayMillis(toMillis(diskDelayNanos))
             .setDelays(delays.getReport())
             .addAllLateServerIds(lateServerIds)
             .setDiskTotalBytes(disk.totalBytes())

@@ -77,7 +77,6 @@ final class AnnouncedFailoverScenarioTest {
     }
   }
 
-
   @Test
   void changingMapAndSlowRepliesCostFewRequestsAndHideNoEviction() {
     long startCount = sumLocationRequests();

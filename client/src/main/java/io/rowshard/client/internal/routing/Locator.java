@@ -232,8 +232,8 @@ public final class Locator {
   }
 
   /**
-   * Asks at once whether an announced change has evicted a server, because {@code slowServer} owes a
-   * reply. After any other change the poll stays pending and covers the next eviction. So however
+   * Asks at once whether an announced change has evicted a server, because {@code slowServer} owes
+   * a reply. After any other change the poll stays pending and covers the next eviction. So however
    * often the map changes and replies are slow, a client sends few requests.
    */
   public void watchAnnouncedEviction(Address slowServer) {
