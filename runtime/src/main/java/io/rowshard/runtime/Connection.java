@@ -12,6 +12,9 @@ public interface Connection {
   /** The only byte of a keep-alive frame's content. */
   byte KEEP_ALIVE_VERSION = 1;
 
+  /** The {@link #setMaxInputDelay} of a connection on which no frame is expected. */
+  long NO_INPUT_EXPECTED = Long.MAX_VALUE;
+
   static boolean isKeepAlive(ByteBuf frame) {
     return frame.readableBytes() == 1 && frame.getByte(frame.readerIndex()) == KEEP_ALIVE_VERSION;
   }
@@ -55,6 +58,12 @@ public interface Connection {
       send(Unpooled.buffer(LENGTH_BYTES + 1).writeInt(1).writeByte(KEEP_ALIVE_VERSION));
     }
   }
+
+  /**
+   * Tells how long the expected frames may wait in the socket, which is initially 0. If every open
+   * connection of a loop permits it, they are read when the loop next wakes for a timer.
+   */
+  default void setMaxInputDelay(long delayNanos) {}
 
   /** Returns the bytes passed to {@link #send} that the operating system has not accepted yet. */
   long getPendingBytes();

@@ -1,7 +1,5 @@
 package io.rowshard.runtime;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
@@ -15,18 +13,13 @@ import io.netty.channel.unix.FileDescriptor;
 import java.util.function.BooleanSupplier;
 
 /**
- * Lets each {@link NettyConnection} read a small input itself, into one buffer for all sockets. On
- * a connection that was idle, each object of the channel's inbound path would be a cache miss. All
- * other events go to the channel. Netty's epoll is level-triggered, so unread bytes are reported
- * again. Confined to one loop.
+ * Lets each {@link NettyConnection} read a small input itself, through its {@link DirectSocket}.
+ * All other events go to the channel. Netty's epoll is level-triggered, so unread bytes are
+ * reported again. Confined to one loop.
  */
 final class DirectReadHandler implements IoHandler {
-  /** A frame in the buffer is then small enough for the relay to copy instead of retaining it. */
-  static final int BUFFER_BYTES = DeliveryBatcher.MAX_FRAME_BYTES;
-
   private final IoHandler transport;
   private final BooleanSupplier isReceiverFull;
-  private final ByteBuf buffer = Unpooled.directBuffer(BUFFER_BYTES, BUFFER_BYTES);
 
   /** While {@code isReceiverFull}, the channels read, and {@link ReceiveBuffers} limits them. */
   DirectReadHandler(IoHandler transport, BooleanSupplier isReceiverFull) {
@@ -36,8 +29,7 @@ final class DirectReadHandler implements IoHandler {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    if (buffer.hasMemoryAddress()
-        && handle instanceof EpollIoHandle epollHandle
+    if (handle instanceof EpollIoHandle epollHandle
         && handle instanceof Channel.Unsafe channelHandle
         && channelHandle.voidPromise().channel().pipeline().last()
             instanceof NettyConnection connection) {
@@ -74,7 +66,6 @@ final class DirectReadHandler implements IoHandler {
   @Override
   public void destroy() {
     transport.destroy();
-    buffer.release();
   }
 
   private final class SocketHandle implements EpollIoHandle {
@@ -90,7 +81,7 @@ final class DirectReadHandler implements IoHandler {
     public void handle(IoRegistration registration, IoEvent event) {
       if (!((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN)
           || isReceiverFull.getAsBoolean()
-          || !connection.tryReceiveDirectly(buffer)) {
+          || !connection.tryReceiveDirectly()) {
         channelHandle.handle(registration, event);
       }
     }

@@ -20,6 +20,8 @@ final class IoLoop extends SingleThreadIoEventLoop {
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
   private final List<Runnable> currentTasks = new ArrayList<>();
   private final Consumer<Throwable> failureHandler;
+  private final SocketBuffers socketBuffers = new SocketBuffers(NettyNetwork.ALLOCATOR);
+  private final InputDelays inputDelays = new InputDelays();
   private LongSupplier pollDelayNanos = () -> 0;
   private volatile @Nullable Thread sleepingThread;
 
@@ -66,6 +68,14 @@ final class IoLoop extends SingleThreadIoEventLoop {
     pollDelayNanos = delayNanos;
   }
 
+  SocketBuffers getSocketBuffers() {
+    return socketBuffers;
+  }
+
+  InputDelays getInputDelays() {
+    return inputDelays;
+  }
+
   /** Runs {@code task} now and reports any exception to the failure handler. */
   void runGuarded(Runnable task) {
     try {
@@ -81,6 +91,7 @@ final class IoLoop extends SingleThreadIoEventLoop {
     while (true) {
       try {
         super.run();
+        socketBuffers.release();
         return;
       } catch (Throwable failure) {
         failureHandler.accept(failure);
@@ -99,12 +110,14 @@ final class IoLoop extends SingleThreadIoEventLoop {
     long deadlineNanos = nextScheduledTaskDeadlineNanos();
     nextTimerNanos = deadlineNanos < 0 || delayNanos > 0 ? Long.MAX_VALUE : deadlineNanos;
     if (delayNanos > 0) {
-      sleepingThread = Thread.currentThread();
-      if (!hasTasks()) {
-        LockSupport.parkNanos(delayNanos);
-      }
-      sleepingThread = null;
+      sleepUntilTask(delayNanos);
       delayNanos = pollDelayNanos.getAsLong();
+    } else if (deadlineNanos >= 0 && inputDelays.getMaxDelayNanos() > 0) {
+      // Input that can wait for the next timer shares its wake-up.
+      long timerDelayNanos = deadlineNanos - ticker().nanoTime();
+      if (timerDelayNanos <= inputDelays.getMaxDelayNanos()) {
+        sleepUntilTask(timerDelayNanos);
+      }
     }
     int eventCount = delayNanos > 0 ? 0 : super.runIo();
     // A task leaves the queue only after the list has grown, so an OutOfMemoryError loses none.
@@ -116,5 +129,13 @@ final class IoLoop extends SingleThreadIoEventLoop {
     }
     currentTasks.clear();
     return eventCount;
+  }
+
+  private void sleepUntilTask(long timeoutNanos) {
+    sleepingThread = Thread.currentThread();
+    if (timeoutNanos > 0 && !hasTasks()) {
+      LockSupport.parkNanos(timeoutNanos);
+    }
+    sleepingThread = null;
   }
 }

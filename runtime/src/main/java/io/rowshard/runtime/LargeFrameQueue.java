@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LargeFrameQueue {
   /** A frame of at most this size needs no reservation. While frames wait, no read is larger. */
-  static final int MAX_SMALL_FRAME_BYTES = DirectReadHandler.BUFFER_BYTES;
+  static final int MAX_SMALL_FRAME_BYTES = DirectSocket.MAX_TRANSFER_BYTES;
 
   /** While frames wait, a granted one must receive a byte within this many checks, or 5 s. */
   private static final int MAX_IDLE_CHECK_COUNT = 50;

@@ -8,7 +8,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
-import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.EOFException;
@@ -31,7 +30,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     CLOSED
   }
 
-  private final EventLoop eventLoop;
+  private final NettyEventLoop eventLoop;
   private final FrameReader reader;
   private final List<ByteBuf> queuedFrames = new ArrayList<>(0);
   private long queuedBytes;
@@ -47,7 +46,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private @Nullable Channel channel;
 
   /** Null unless frames may bypass the channel's pipeline. */
-  private @Nullable Socket nativeSocket;
+  private @Nullable DirectSocket directSocket;
+
+  private long requestedInputDelayNanos;
+
+  /** What this connection contributes to the loop's {@link InputDelays}. */
+  private long inputDelayNanos = NO_INPUT_EXPECTED;
 
   /** False only if the channel holds no frame. A relay's owner reads this from its own thread. */
   private volatile boolean mayHaveChannelWrites;
@@ -60,7 +64,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   /** Creates an outbound connection. */
   NettyConnection(
-      EventLoop eventLoop,
+      NettyEventLoop eventLoop,
       int maxFrameBytes,
       FrameReader.Budget budget,
       ByteBufAllocator allocator,
@@ -69,11 +73,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     this.reader = new FrameReader(maxFrameBytes, budget, allocator, this);
     this.acceptor = null;
     this.handler = handler;
+    updateInputDelay();
   }
 
   /** Creates an accepted connection. */
   NettyConnection(
-      EventLoop eventLoop,
+      NettyEventLoop eventLoop,
       int maxFrameBytes,
       FrameReader.Budget budget,
       ByteBufAllocator allocator,
@@ -81,6 +86,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     this.eventLoop = eventLoop;
     this.reader = new FrameReader(maxFrameBytes, budget, allocator, this);
     this.acceptor = acceptor;
+    updateInputDelay();
   }
 
   void attachChannel(Channel newChannel) {
@@ -129,23 +135,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  /**
-   * Passes a frame straight to the kernel. On a connection that was idle, each object of the
-   * channel's outbound path would be a cache miss.
-   *
-   * @return false if the caller still owns the frame, and must send its readable bytes
-   */
+  /** Returns false if the caller still owns the frame, and must send its readable bytes. */
   private boolean trySendDirectly(ByteBuf frame) {
-    Socket socket = nativeSocket;
-    if (socket == null || !socket.isOpen() || !frame.hasMemoryAddress() || getPendingBytes() > 0) {
+    DirectSocket socket = findDirectSocket();
+    if (socket == null || getPendingBytes() > 0) {
       return false;
     }
-    if (mayHaveChannelWrites) {
-      mayHaveChannelWrites = false; // A write would take the cache line from the relay's owner.
-    }
     try {
-      frame.skipBytes(
-          socket.sendAddress(frame.memoryAddress(), frame.readerIndex(), frame.writerIndex()));
+      boolean isPending = !socket.sendBytes(frame);
+      if (mayHaveChannelWrites != isPending) {
+        mayHaveChannelWrites = isPending; // A write takes the cache line from the relay's owner.
+      }
       if (frame.isReadable()) {
         return false;
       }
@@ -154,6 +154,32 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
     frame.release();
     return true;
+  }
+
+  /**
+   * A peer refuses a certificate after this end's handshake, and only the pipeline reports that.
+   */
+  private @Nullable DirectSocket findDirectSocket() {
+    return directSocket != null && inputReceived && directSocket.isAvailable()
+        ? directSocket
+        : null;
+  }
+
+  @Override
+  public void setMaxInputDelay(long delayNanos) {
+    requestedInputDelayNanos = delayNanos;
+    updateInputDelay();
+  }
+
+  private void updateInputDelay() {
+    long delayNanos =
+        switch (state) {
+          case OPENING -> 0;
+          case OPEN -> requestedInputDelayNanos;
+          case CLOSED -> NO_INPUT_EXPECTED;
+        };
+    eventLoop.getIoLoop().getInputDelays().replaceDelay(inputDelayNanos, delayNanos);
+    inputDelayNanos = delayNanos;
   }
 
   @Override
@@ -217,6 +243,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   /** Idempotent, so that a second call finishes one that ran out of memory. */
   private void releaseResources() {
     state = State.CLOSED;
+    updateInputDelay();
     reader.close();
     queuedFrames.forEach(ByteBuf::release);
     queuedFrames.clear();
@@ -264,14 +291,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     state = State.OPEN;
+    updateInputDelay();
     if (requireNonNull(channel).remoteAddress() instanceof InetSocketAddress address) {
       peerHost = address.getHostString();
     }
     Channel socket = requireNonNull(channel);
-    if (socket.pipeline().get(SslHandler.class) == null) {
-      nativeSocket = Transport.getNativeSocket(socket);
-    }
     try {
+      directSocket = DirectSocket.create(socket, eventLoop.getIoLoop().getSocketBuffers());
       if (acceptor != null) {
         Handler accepted = acceptor.apply(this);
         handler = state == State.OPEN ? accepted : null;
@@ -291,22 +317,22 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   /**
-   * Reads once from the kernel into {@code buffer}, and delivers the frames.
+   * Reads once from the kernel, and delivers the frames.
    *
    * @return false if the channel must read the socket, which may have more bytes or have ended
    */
-  boolean tryReceiveDirectly(ByteBuf buffer) {
-    Socket socket = nativeSocket;
-    if (socket == null || wasInputLarge || state != State.OPEN || !socket.isOpen()) {
+  boolean tryReceiveDirectly() {
+    DirectSocket socket = wasInputLarge || state != State.OPEN ? null : findDirectSocket();
+    if (socket == null) {
       return false;
     }
     try {
-      int byteCount = socket.recvAddress(buffer.memoryAddress(), 0, buffer.capacity());
-      if (byteCount <= 0) {
+      ByteBuf input = socket.receiveBytes();
+      if (input == null) {
         return false;
       }
-      recordInput(buffer.setIndex(0, byteCount));
-      readFrames(buffer);
+      recordInput(input);
+      readFrames(input);
     } catch (Throwable failure) {
       handleFailure(failure);
     }
@@ -322,7 +348,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   private void recordInput(ByteBuf input) {
     inputReceived = true;
-    wasInputLarge = input.readableBytes() >= DirectReadHandler.BUFFER_BYTES;
+    wasInputLarge = input.readableBytes() >= DirectSocket.MAX_TRANSFER_BYTES;
   }
 
   @Override

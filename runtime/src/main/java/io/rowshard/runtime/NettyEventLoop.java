@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -40,11 +41,12 @@ final class NettyEventLoop implements EventLoop {
   private final RandomGenerator random = createRandom();
 
   NettyEventLoop(String threadName, Consumer<Throwable> abortHandler) {
-    this(threadName, Transport.createHandlerFactory(), abortHandler);
+    this(threadName, () -> false, abortHandler);
   }
 
+  /** While {@code isReceiverFull}, each read of a socket is minimal. */
   NettyEventLoop(
-      String threadName, IoHandlerFactory handlerFactory, Consumer<Throwable> abortHandler) {
+      String threadName, BooleanSupplier isReceiverFull, Consumer<Throwable> abortHandler) {
     this.threadName = threadName;
     this.abortHandler = abortHandler;
     for (Pool pool : Pool.values()) {
@@ -53,7 +55,12 @@ final class NettyEventLoop implements EventLoop {
     }
     resolverPool = new WorkerPool(threadName + "-resolver", 8);
     reloadPool = new WorkerPool(threadName + "-reload", 8);
-    ioLoop = new IoLoop(threadName, handlerFactory, abortHandler);
+    IoHandlerFactory transport = Transport.createHandlerFactory();
+    ioLoop =
+        new IoLoop(
+            threadName,
+            executor -> new DirectReadHandler(transport.newHandler(executor), isReceiverFull),
+            abortHandler);
     timerSlots = new TimerSlots(ioLoop);
     ioLoop.start();
   }

@@ -40,7 +40,7 @@ final class NettyNetwork implements Network {
   /** Netty's default of two arenas per core would reserve a 4 MiB chunk for nearly every thread. */
   private static final int ARENA_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
 
-  private static final ByteBufAllocator ALLOCATOR =
+  static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(
           /* preferDirect= */ true,
           ARENA_COUNT,

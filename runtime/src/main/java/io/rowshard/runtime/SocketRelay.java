@@ -50,13 +50,7 @@ final class SocketRelay {
   private long nextPollNanos;
 
   SocketRelay(String threadName, EventLoop owner) {
-    relayLoop =
-        new NettyEventLoop(
-            threadName,
-            executor ->
-                new DirectReadHandler(
-                    Transport.createHandlerFactory().newHandler(executor), this::isFull),
-            owner::abort);
+    relayLoop = new NettyEventLoop(threadName, this::isFull, owner::abort);
     keepAlives = new KeepAliveSender(relayLoop);
     largeSends = new SlicedExecutor(relayLoop);
     toOwner = new TaskBatcher(relayLoop, owner);

@@ -148,11 +148,11 @@ final class TlsMaterial {
   }
 
   SslHandler createClientHandler(ByteBufAllocator allocator) {
-    return clientContext.get().newHandler(allocator);
+    return TlsHandler.create(clientContext.get(), allocator);
   }
 
   SslHandler createServerHandler(ByteBufAllocator allocator) {
-    return serverContext.get().newHandler(allocator);
+    return TlsHandler.create(serverContext.get(), allocator);
   }
 
   private SslContext createClientContext() {

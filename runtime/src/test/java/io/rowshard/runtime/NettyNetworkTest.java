@@ -245,7 +245,7 @@ final class NettyNetworkTest {
   @Test
   void clientPortReassemblesFramesAroundTheSizeOfItsDirectRead() throws Exception {
     Random random = new Random(1);
-    int bufferBytes = DirectReadHandler.BUFFER_BYTES;
+    int bufferBytes = DirectSocket.MAX_TRANSFER_BYTES;
     try (Socket socket = connectToClientPort(EchoHandler::new)) {
       socket.setTcpNoDelay(true);
       for (int round = 0; round < 200; round++) {

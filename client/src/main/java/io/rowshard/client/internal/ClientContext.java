@@ -33,7 +33,7 @@ public record ClientContext(
 
   /**
    * Returns when a row has spent the rest of the linger in the buffer. The time is rounded down by
-   * up to 1% of the linger, so that the timers of all clients on a loop share a few wake-ups.
+   * up to 2% of the linger, so that the timers of all clients on a loop share a few wake-ups.
    */
   public long getSendNanos(long enqueueNanos) {
     return roundDown(
@@ -41,7 +41,7 @@ public record ClientContext(
   }
 
   public long getLingerStepNanos() {
-    return lingerNanos / 100;
+    return lingerNanos / 50;
   }
 
   /**

@@ -58,6 +58,11 @@ public final class SupervisedNetwork implements Network {
     }
 
     @Override
+    public void setMaxInputDelay(long delayNanos) {
+      connection.setMaxInputDelay(delayNanos);
+    }
+
+    @Override
     public long getPendingBytes() {
       return connection.getPendingBytes();
     }

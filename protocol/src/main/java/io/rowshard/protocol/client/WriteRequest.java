@@ -25,6 +25,13 @@ import java.io.IOException;
 public final class WriteRequest {
   public static final int HEADER_BYTES = 18;
   public static final int MAX_DELAY_MICROS = 50_000;
+
+  /**
+   * A server's transport leaves this share of the delay. It passes while the request's log group
+   * waits for run reads, or while the response waits for the client's next timer.
+   */
+  public static final int COMPLETION_SHARE_DIVISOR = 8;
+
   public static final int BATCH_HEADER_BYTES = 32;
 
   /** Encodes a body unchanged, and checks its framing when decoding. */

@@ -1,6 +1,7 @@
 package io.rowshard.protocol.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -37,6 +38,12 @@ public final class RpcChannel {
   private boolean isPeerIncompatible;
   private int nextCallId;
 
+  /** The calls whose responses may not wait in the socket. */
+  private int urgentCallCount;
+
+  /** The delay that the latest of the other calls permits. */
+  private long maxResponseDelayNanos;
+
   /** Includes each part of a response that arrives in several. */
   private long responseCount;
 
@@ -54,6 +61,7 @@ public final class RpcChannel {
     final long responseCountAtSend;
     final long keepAliveCountAtSend;
     long deadlineNanos;
+    boolean isUrgent;
 
     /** Set if the deadline is extended while the peer shows progress. */
     @Nullable Extension extension;
@@ -152,11 +160,34 @@ public final class RpcChannel {
     long deadlineNanos = loop.getMonotonicNanos() + timeoutNanos;
     Call<R> call = new Call<>(nextCallId++, method, deadlineNanos, responseCount, keepAliveCount);
     calls.put(call.callId, call);
+    long delayNanos =
+        request instanceof DeferrableRequest deferrable ? deferrable.getMaxResponseDelayNanos() : 0;
+    call.isUrgent = delayNanos == 0;
+    if (call.isUrgent) {
+      urgentCallCount++;
+    } else {
+      maxResponseDelayNanos = delayNanos;
+    }
+    updateInputDelay();
     connection.send(
         Frames.encode(
             network.getAllocator(), method.id(), call.callId, method.requestCodec(), request));
     scheduleTimeout(deadlineNanos);
     return call;
+  }
+
+  private void removeCall(Call<?> call) {
+    calls.remove(call.callId);
+    if (call.isUrgent) {
+      urgentCallCount--;
+    }
+    updateInputDelay();
+  }
+
+  private void updateInputDelay() {
+    long delayNanos = urgentCallCount > 0 ? 0 : maxResponseDelayNanos;
+    requireNonNull(connection)
+        .setMaxInputDelay(calls.isEmpty() ? Connection.NO_INPUT_EXPECTED : delayNanos);
   }
 
   /** Closes the connection and fails its calls. A later call opens a new connection. */
@@ -189,6 +220,7 @@ public final class RpcChannel {
     }
     List<Call<?>> failedCalls = List.copyOf(calls.values());
     calls.clear();
+    urgentCallCount = 0;
     for (Call<?> call : failedCalls) {
       call.completeExceptionally(
           new RpcException(code, describeCall(call) + " failed: " + cause.getMessage(), cause));
@@ -226,7 +258,7 @@ public final class RpcChannel {
         scheduleTimeout(call.deadlineNanos);
         continue;
       }
-      calls.remove(call.callId);
+      removeCall(call);
       Code code = open ? Code.TIMEOUT : Code.UNREACHABLE;
       if (call.responseCountAtSend == responseCount
           && (call.extension != null || call.keepAliveCountAtSend == keepAliveCount)) {
@@ -291,13 +323,13 @@ public final class RpcChannel {
     private <R> void completeCall(Call<R> call, int tag, ByteBuf body) throws IOException {
       if (tag == Frames.OK) {
         R response = call.method.responseCodec().decode(body);
-        calls.remove(call.callId);
+        removeCall(call);
         call.complete(response);
       } else {
         Code code = Code.fromId(tag);
         int retryAfterMillis = code == Code.OVERLOADED ? body.readUnsignedShort() : 0;
         RpcException failure = new RpcException(code, body.toString(UTF_8), null, retryAfterMillis);
-        calls.remove(call.callId);
+        removeCall(call);
         call.completeExceptionally(failure);
       }
     }

@@ -214,6 +214,11 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   }
 
   @Override
+  public void setMaxInputDelay(long delayNanos) {
+    transport.setMaxInputDelay(delayNanos);
+  }
+
+  @Override
   public long getFrameProgressBytes() {
     return transport.getFrameProgressBytes();
   }

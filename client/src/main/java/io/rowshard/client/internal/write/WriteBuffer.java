@@ -60,7 +60,7 @@ public final class WriteBuffer {
     wasFull |= isFull;
     boolean isUrgent = isFull || undrainedBytes + sizeBytes >= context.getBatchBytes();
     if (!isStepScheduled && (!isDrainDeferred || isUrgent)) {
-      context.loop().executeWithin(isUrgent ? 0 : 2 * context.getLingerStepNanos(), stepTask);
+      context.loop().executeWithin(isUrgent ? 0 : context.getLingerStepNanos(), stepTask);
       isStepScheduled = true;
     }
     Admission admission =

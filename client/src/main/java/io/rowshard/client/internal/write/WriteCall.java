@@ -1,6 +1,7 @@
 package io.rowshard.client.internal.write;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.common.collect.Comparators;
 import io.netty.buffer.ByteBuf;
@@ -11,7 +12,9 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteRequest;
 import io.rowshard.protocol.rpc.Codec;
+import io.rowshard.protocol.rpc.DeferrableRequest;
 import io.rowshard.protocol.rpc.Method;
+import io.rowshard.runtime.DeliveryBatcher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,7 +22,7 @@ import java.util.List;
 import java.util.UUID;
 
 /** One write request: a prefix of each of its ranges' queues, encoded straight into the frame. */
-final class WriteCall {
+final class WriteCall implements DeferrableRequest {
   /** {@link Methods#WRITE} with this class as its request. */
   static final Method<WriteCall, ByteBuf> METHOD =
       new Method<>(
@@ -50,6 +53,14 @@ final class WriteCall {
     this.session = session;
     this.server = server;
     this.sendNanos = sendNanos;
+  }
+
+  /** A larger request might wait for the socket, and a server does not defer it either. */
+  @Override
+  public long getMaxResponseDelayNanos() {
+    return sizeBytes > DeliveryBatcher.MAX_FRAME_BYTES
+        ? 0
+        : MICROSECONDS.toNanos(maxDelayMicros) / WriteRequest.COMPLETION_SHARE_DIVISOR;
   }
 
   /** Returns the size that limits apply to. Lists of unknown writes must not displace the rows. */
