@@ -3,6 +3,7 @@ package io.rowshard.server.write;
 import com.google.common.math.LongMath;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.rowshard.runtime.CoalescedTask;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.StepTimer;
 import io.rowshard.segment.ReplicatedLog;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * state that it reveals is committed.
  *
  * <p>A group costs nearly the same CPU whatever its size, so it stays open until the earliest time
- * that one of its requests is due. It is then appended after the I/O that is ready or, if the
- * pipeline is full, after the next commit or a short delay.
+ * that one of its requests is due, or until all requests that the transport has collected are
+ * decided. It is then appended after the I/O that is ready or, if the pipeline is full, after the
+ * next commit or a short delay.
  */
 public final class GroupCommitter {
   private static final int MAX_GROUP_BYTES = 1 << 20;
@@ -44,6 +46,7 @@ public final class GroupCommitter {
   private final ReplicatedLog log;
   private final Runnable afterAppend;
   private final StepTimer dueTimer;
+  private final CoalescedTask collectionCheck;
   private final CommitWindow window = new CommitWindow();
   private @Nullable ByteBuf group;
   private List<Waiter> groupWaiters = new ArrayList<>();
@@ -55,6 +58,9 @@ public final class GroupCommitter {
 
   /** Null unless replies are suspended; then the waiters whose state is committed. */
   private @Nullable List<Waiter> suspendedWaiters;
+
+  /** The collected requests that are not decided yet. */
+  private int collectedRequestCount;
 
   private int lastGroupBytes;
   private long appendedLsn;
@@ -78,6 +84,7 @@ public final class GroupCommitter {
     this.log = log;
     this.afterAppend = afterAppend;
     dueTimer = new StepTimer(loop, this::appendIfDue);
+    collectionCheck = new CoalescedTask(loop, this::appendIfAllDecided);
   }
 
   /**
@@ -123,6 +130,25 @@ public final class GroupCommitter {
     }
     groupWaiters.add(waiter);
     scheduleAppend(replyDueNanos);
+  }
+
+  /** Counts a request that the transport has held, and now delivers together with others. */
+  void startCollectedRequest() {
+    collectedRequestCount++;
+  }
+
+  /** The next collected requests are a whole delay away, so the group need not wait for them. */
+  void finishCollectedRequest() {
+    if (--collectedRequestCount == 0) {
+      collectionCheck.requestRun();
+    }
+  }
+
+  private void appendIfAllDecided() {
+    if (collectedRequestCount == 0 && !groupWaiters.isEmpty() && !isClosed) {
+      dueNanos = Math.min(dueNanos, loop.getMonotonicNanos());
+      appendIfDue();
+    }
   }
 
   /** Makes the open group due by {@code latestDueNanos}, unless it is empty. */

@@ -15,6 +15,7 @@ import io.rowshard.protocol.proto.RangeRoute;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.DeliveryBatcher;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.ServerMetrics;
@@ -184,6 +185,11 @@ public final class WriteCall implements GroupCommitter.Waiter {
         : null;
   }
 
+  /** Returns whether the transport has held this request, to deliver it together with others. */
+  boolean isCollected() {
+    return groupDelayNanos > 0 && requestBytes <= DeliveryBatcher.MAX_FRAME_BYTES;
+  }
+
   int getRequestBytes() {
     return requestBytes;
   }
@@ -215,6 +221,9 @@ public final class WriteCall implements GroupCommitter.Waiter {
     } else {
       sendResponse();
     }
+    if (isCollected()) {
+      groups.finishCollectedRequest();
+    }
   }
 
   private void releaseHeldReply() {
@@ -228,7 +237,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
     long nowNanos = factory.loop.getMonotonicNanos();
     factory.metrics.writeRows.increment(load.recordCommit(nowNanos - arrivalNanos));
     long queuedNanos = holdStartNanos - startNanos;
-    long permittedNanos = Math.max(0, groupDelayNanos - queuedNanos);
+    long permittedNanos = isCollected() ? 0 : Math.max(0, groupDelayNanos - queuedNanos);
     factory
         .loadMonitor
         .getDelays()

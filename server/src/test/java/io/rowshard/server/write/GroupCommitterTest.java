@@ -66,6 +66,29 @@ final class GroupCommitterTest {
   }
 
   @Test
+  void groupIsAppendedOnceAllCollectedRequestsAreDecided() {
+    groups.startCollectedRequest();
+    groups.finishCollectedRequest();
+    groups.startCollectedRequest();
+    writeRecord("decided", 100);
+    assertThat(log.getGroupCount()).isZero();
+
+    writeRecord("loaded", 100);
+    groups.finishCollectedRequest();
+    simulation.runFor(Duration.ofMillis(2));
+    log.completeOldest();
+    assertThat(replies).containsExactly("decided", "loaded");
+  }
+
+  @Test
+  void undecidedRequestDelaysAGroupOnlyUntilItIsDue() {
+    groups.startCollectedRequest();
+    writeRecord("decided", 5);
+    simulation.runFor(Duration.ofMillis(5));
+    assertThat(log.getGroupCount()).isOne();
+  }
+
+  @Test
   void partialGroupWaitsForACommitWhenThePipelineIsFull() {
     List.of("a", "b", "c", "d").forEach(name -> writeRecord(name, 0));
     assertThat(log.getGroupCount()).isEqualTo(2);
