@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -93,6 +94,70 @@ final class NettyNetworkTest {
             return loop;
           });
       assertThat(acceptedCount.get()).isEqualTo(connectionCount);
+    }
+  }
+
+  @Test
+  void retainedFrameIsNotOverwrittenByLaterInput() throws Exception {
+    BlockingQueue<ByteBuf> frames = new LinkedBlockingQueue<>();
+    Connection.Handler handler =
+        new Connection.Handler() {
+          @Override
+          public void onFrame(ByteBuf frame) {
+            frames.add(frame.retain());
+          }
+
+          @Override
+          public void onClose(IOException cause) {}
+        };
+    Connection connection = runtime.call(() -> network.connect(address, handler));
+    List<ByteBuf> retainedFrames = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      ByteBuf request = encodeFrame(new byte[] {7, (byte) i});
+      runtime.getEventLoop().execute(() -> connection.send(request));
+      retainedFrames.add(frames.take());
+    }
+    assertThat(retainedFrames)
+        .extracting(frame -> (int) frame.getByte(1))
+        .containsExactly(0, 1, 2, 3);
+    retainedFrames.forEach(ByteBuf::release);
+  }
+
+  @Test
+  void inputWaitsForTheNextTimerOnlyIfEveryConnectionPermitsIt() throws Exception {
+    try (NettyRuntime caller = NettyRuntime.create("caller", aborts::add)) {
+      EventLoop loop = caller.getEventLoop();
+      RecordingHandler handler = new RecordingHandler();
+      Connection deferrable = caller.call(() -> caller.createNetwork().connect(address, handler));
+      Connection urgent =
+          caller.call(() -> caller.createNetwork().connect(address, new RecordingHandler()));
+      caller.call(() -> loop.schedule(TimeUnit.HOURS.toNanos(1), () -> {}));
+      loop.execute(
+          () -> {
+            deferrable.setMaxInputDelay(TimeUnit.HOURS.toNanos(2));
+            deferrable.send(encodeFrame(new byte[] {2}));
+          });
+      assertThat(handler.frames.take()).containsExactly(2);
+
+      // Without the urgent connection, the loop sleeps through the frame until a task wakes it.
+      Thread thread =
+          caller.call(
+              () -> {
+                urgent.close();
+                return Thread.currentThread();
+              });
+      while (thread.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+      runtime.call(
+          () -> {
+            accepted.forEach(connection -> connection.send(encodeFrame(new byte[] {3})));
+            return accepted;
+          });
+      assertThat(handler.frames.poll(100, TimeUnit.MILLISECONDS)).isNull();
+      loop.execute(() -> {});
+      assertThat(handler.frames.take()).containsExactly(3);
+      loop.execute(deferrable::close);
     }
   }
 

@@ -1,0 +1,194 @@
+package io.rowshard.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.rowshard.cli.certs.CertificateAuthority;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.Connection;
+import io.rowshard.runtime.NettyRuntime;
+import io.rowshard.runtime.Network;
+import io.rowshard.runtime.PeerIdentity;
+import io.rowshard.runtime.PeerIdentity.Role;
+import io.rowshard.runtime.TlsCredentials;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses the JDK's TLS implementation as the peer of a port that echoes frames. */
+@Timeout(120)
+final class TlsTransportTest {
+  private final BlockingQueue<Throwable> aborts = new LinkedBlockingQueue<>();
+  private final NettyRuntime runtime = NettyRuntime.create("tls", aborts::add);
+  private final BlockingQueue<Connection> echoedConnections = new LinkedBlockingQueue<>();
+  private final CompletableFuture<IOException> closeCause = new CompletableFuture<>();
+  private final Random random = new Random(1);
+  private FragmentingSocket transport;
+  private SSLSocket socket;
+
+  @BeforeEach
+  void connectToEchoServer(@TempDir Path directory) throws Exception {
+    CertificateAuthority.create(directory.resolve("authority"), Duration.ofDays(10))
+        .issueCertificate(
+            new PeerIdentity(Role.NODE, "node"),
+            List.of(),
+            Instant.now().plus(Duration.ofDays(1)),
+            directory.resolve("node"));
+    TlsCredentials credentials = TlsCredentials.load(directory.resolve("node"));
+    Network network = runtime.createNetwork(credentials);
+    Address address;
+    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", probe.getLocalPort());
+    }
+    runtime.call(
+        () -> network.listen(address, 1 << 20, connection -> new EchoHandler(network, connection)));
+    transport = new FragmentingSocket(address);
+    socket =
+        (SSLSocket)
+            credentials
+                .createSslContext(Role.NODE)
+                .getSocketFactory()
+                .createSocket(transport, address.host(), address.port(), true);
+    assertEcho(100);
+  }
+
+  @AfterEach
+  void closeRuntime() throws IOException {
+    transport.close();
+    runtime.close();
+    assertThat(aborts).isEmpty();
+  }
+
+  @Test
+  void recordsThatArriveInPartsAndKeyUpdatesKeepTheStreamIntact() throws IOException {
+    for (int i = 0; i < 300; i++) {
+      if (i % 20 == 19) {
+        socket.startHandshake(); // In TLS 1.3, this updates the keys of both directions.
+      }
+      assertEcho(2 + random.nextInt(1 << random.nextInt(17)));
+    }
+  }
+
+  @Test
+  void recordThatTheSocketAcceptsInPartPrecedesLaterFrames() throws Exception {
+    List<byte[]> expectedFrames = new ArrayList<>();
+    Connection connection = echoedConnections.take();
+    for (int queuedCount = 0; queuedCount < 3; ) {
+      expectedFrames.add(sendFrame(15_000));
+      echoedConnections.take();
+      queuedCount += runtime.call(connection::getPendingBytes) > 0 ? 1 : 0;
+    }
+    for (byte[] expected : expectedFrames) {
+      assertThat(receiveFrame()).isEqualTo(expected);
+    }
+    assertEcho(100);
+  }
+
+  @Test
+  void alteredRecordClosesTheConnectionAndIsNotDelivered() throws Exception {
+    transport.altersLastByte = true;
+    sendFrame(100);
+    assertThat(closeCause.get()).isInstanceOf(SSLException.class);
+    assertThat(echoedConnections).hasSize(1);
+  }
+
+  @Test
+  void frameBeforeTheCloseIsDelivered() throws Exception {
+    sendFrame(100);
+    socket.shutdownOutput();
+    closeCause.get();
+    assertThat(echoedConnections).hasSize(2);
+  }
+
+  private void assertEcho(int byteCount) throws IOException {
+    byte[] expected = sendFrame(byteCount);
+    assertThat(receiveFrame()).isEqualTo(expected);
+  }
+
+  private byte[] sendFrame(int byteCount) throws IOException {
+    byte[] content = new byte[byteCount];
+    random.nextBytes(content);
+    socket
+        .getOutputStream()
+        .write(
+            ByteBuffer.allocate(Integer.BYTES + byteCount).putInt(byteCount).put(content).array());
+    return content;
+  }
+
+  private byte[] receiveFrame() throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    return input.readNBytes(input.readInt());
+  }
+
+  /** Sends each TLS record in two parts, which the peer usually reads separately. */
+  private final class FragmentingSocket extends Socket {
+    boolean altersLastByte;
+
+    FragmentingSocket(Address address) throws IOException {
+      super(address.host(), address.port());
+      setTcpNoDelay(true);
+    }
+
+    @Override
+    public OutputStream getOutputStream() throws IOException {
+      return new DataOutputStream(super.getOutputStream()) {
+        @Override
+        public synchronized void write(byte[] bytes, int offset, int length) throws IOException {
+          if (altersLastByte) {
+            bytes[offset + length - 1] ^= 1;
+          }
+          int firstLength = random.nextInt(length);
+          out.write(bytes, offset, firstLength);
+          LockSupport.parkNanos(200_000);
+          out.write(bytes, offset + firstLength, length - firstLength);
+        }
+      };
+    }
+  }
+
+  private final class EchoHandler implements Connection.Handler {
+    private final Network network;
+    private final Connection connection;
+
+    EchoHandler(Network network, Connection connection) {
+      this.network = network;
+      this.connection = connection;
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) {
+      byte[] content = ByteBufUtil.getBytes(frame);
+      connection.send(
+          network.getAllocator().ioBuffer().writeInt(content.length).writeBytes(content));
+      echoedConnections.add(connection);
+    }
+
+    @Override
+    public void onClose(IOException cause) {
+      closeCause.complete(cause);
+    }
+  }
+}
