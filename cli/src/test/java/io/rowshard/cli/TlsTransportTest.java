@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Uses the JDK's TLS implementation as the peer of a port that echoes frames. */
-@Timeout(120)
+@Timeout(60)
 final class TlsTransportTest {
   private final BlockingQueue<Throwable> aborts = new LinkedBlockingQueue<>();
   private final NettyRuntime runtime = NettyRuntime.create("tls", aborts::add);

@@ -12,6 +12,8 @@ import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +89,13 @@ final class TlsHandler extends SslHandler {
     ByteBuffer source = ciphertext.internalNioBuffer(0, ciphertext.writerIndex());
     ByteBuffer output = target.internalNioBuffer(0, target.capacity());
     while (source.hasRemaining() && !engine.isInboundDone()) {
-      recordResult(engine.unwrap(source, output), target);
+      SSLEngineResult result = engine.unwrap(source, output);
+      if (result.getStatus() == Status.OK
+          && result.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+        // After the handshake, only the alert about an invalid record must be sent at once.
+        throw new SSLException("the peer sent an invalid TLS record");
+      }
+      recordResult(result, target);
     }
   }
 
