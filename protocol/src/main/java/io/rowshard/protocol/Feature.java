@@ -25,6 +25,8 @@ public enum Feature {
   DIRECTORY_OWNER(ClusterVersion.V2),
   /** A server's record has its IP address. It is safe to use once all nodes check handshakes. */
   SERVER_IP_ADDRESSES(ClusterVersion.V2),
+  /** A run replica overwrites the file of a deleted one, and ends with a descriptor. */
+  RECYCLED_RUN_FILES(ClusterVersion.V2),
   /** A restored table has a minimum timestamp, and its origin can be declared. */
   RESTORE_ORIGIN_RULES(ClusterVersion.V2),
   /** A snapshot records its cluster version, below which no cluster restores its backup. */

@@ -31,6 +31,9 @@ public interface Disk {
     /** Writes all remaining bytes of {@code source}, growing the file if necessary. */
     void write(long offset, ByteBuffer source) throws IOException;
 
+    /** Shortens the file to {@code length}, a multiple of {@link #BLOCK_BYTES}. */
+    void truncate(long length) throws IOException;
+
     /** Makes the content and length durable, but not the name: see {@link #syncDirectory}. */
     void sync() throws IOException;
 

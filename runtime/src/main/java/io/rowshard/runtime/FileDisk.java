@@ -188,6 +188,11 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public void truncate(long length) throws IOException {
+      channel.truncate(length);
+    }
+
+    @Override
     public void sync() throws IOException {
       channel.force(false);
     }

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.MapUpdate;
@@ -55,7 +56,15 @@ final class BenchmarkServer implements ReplicatedLog.Listener {
               Address address = Address.parse(map.getServer(serverId).getPeerAddress());
               rpc.listen(address, Network.MAX_FRAME_BYTES);
               return Segments.start(
-                  SegmentConfig.defaults(), loop, network, disk, rpc, map, serverId, registry);
+                  SegmentConfig.defaults(),
+                  loop,
+                  network,
+                  disk,
+                  rpc,
+                  map,
+                  serverId,
+                  ClusterVersion.LATEST,
+                  registry);
             });
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -35,6 +36,7 @@ final class TestCluster {
 
   private final SegmentConfig config;
   private final ClusterMap map = new ClusterMap();
+  ClusterVersion clusterVersion = ClusterVersion.LATEST;
   private int lastLogId;
 
   TestCluster(int serverCount) {
@@ -91,7 +93,15 @@ final class TestCluster {
       try {
         service =
             Segments.start(
-                config, process, network, process.getDisk(), rpc, map, incarnation, registry);
+                config,
+                process,
+                network,
+                process.getDisk(),
+                rpc,
+                map,
+                incarnation,
+                feature -> clusterVersion.isEnabled(feature),
+                registry);
         rpc.listen(machine.getAddress(PEER_PORT), Network.MAX_FRAME_BYTES);
       } catch (IOException e) {
         throw new UncheckedIOException(e);

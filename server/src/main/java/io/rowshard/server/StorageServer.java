@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.ClusterMap;
@@ -84,8 +85,8 @@ public final class StorageServer {
         ClusterNetwork.createForNode(transport, identity.getClusterId(), config.coordinators());
     network.setServerIdentity(config.clientAddress(), config.peerAddress());
     ClusterMap map = new ClusterMap();
-    ServerClock clock =
-        new ServerClock(loop, feature -> identity.getClusterVersion().isEnabled(feature));
+    FeatureGate features = feature -> identity.getClusterVersion().isEnabled(feature);
+    ServerClock clock = new ServerClock(loop, features);
     MemoryBudget budget = MemoryBudget.divide(config.memoryBytes());
     RpcServer clientRpc = new RpcServer(network, budget.responses().getLimitBytes());
     RpcServer peerRpc = new RpcServer(network, MAX_PENDING_PEER_BYTES);
@@ -101,14 +102,17 @@ public final class StorageServer {
             network.getAllocator(),
             map,
             Segments.start(
-                config.segment(), loop, network, disk, peerRpc, map, incarnation, registry),
-            StorageEngines.create(
-                config.storage(),
+                config.segment(),
                 loop,
-                clock,
-                feature -> identity.getClusterVersion().isEnabled(feature),
-                network.getAllocator(),
+                network,
+                disk,
+                peerRpc,
+                map,
+                incarnation,
+                features,
                 registry),
+            StorageEngines.create(
+                config.storage(), loop, clock, features, network.getAllocator(), registry),
             new CoordinatorClient(loop, network, config.coordinators()),
             identity,
             () -> network.getCertificateExpiryMillis().orElse(Long.MAX_VALUE),

@@ -39,9 +39,11 @@ final class Directory {
     return usedBytes;
   }
 
-  /** Accounts for a write that made {@code inode} longer. A deleted file takes no space. */
+  /**
+   * Accounts for a write that changed the length of {@code inode}. A deleted file takes no space.
+   */
   void recordGrowth(Inode inode, long addedBytes) {
-    if (addedBytes > 0 && !inode.isDeleted()) {
+    if (!inode.isDeleted()) {
       usedBytes += addedBytes;
     }
   }

@@ -78,6 +78,21 @@ final class Inode {
     durableLength = Math.max(durableLength, endOffset);
   }
 
+  /** Shortens the file for readers. The device keeps the pages until {@link #syncTruncation}. */
+  void truncateUnsynced(long newLength) {
+    int pageCount = getPageIndex(newLength);
+    Arrays.fill(pages, pageCount, pages.length, ZERO_PAGE);
+    dirtyPages.clear(pageCount, pages.length);
+    length = newLength;
+  }
+
+  void syncTruncation() {
+    if (length < durableLength) {
+      Arrays.fill(durablePages, getPageIndex(length + PAGE_BYTES - 1), pages.length, ZERO_PAGE);
+      durableLength = length;
+    }
+  }
+
   /** Marks the dirty pages clean without writing them, as Linux does when a sync fails. */
   void discardDirtyPages() {
     dirtyPages.clear();
@@ -86,7 +101,9 @@ final class Inode {
   /** Keeps none, all or a random subset of the unsynced sectors. A sector is never split. */
   void losePower(RandomGenerator random, boolean isTearing) {
     double survivalProbability = isTearing ? random.nextInt(3) / 2.0 : 0;
-    if (survivalProbability < 1) {
+    if (length < durableLength) {
+      length = isTearing && random.nextBoolean() ? length : durableLength;
+    } else if (survivalProbability < 1) {
       length =
           isTearing && random.nextBoolean()
               ? random.nextLong(durableLength, length + 1)

@@ -157,9 +157,21 @@ final class ProcessDisk implements Disk {
     }
 
     @Override
+    public void truncate(long length) throws IOException {
+      checkOpen();
+      checkArgument(length % BLOCK_BYTES == 0, "length=%s is not aligned", length);
+      begin(Operation.WRITE, name);
+      if (length < inode.getLength()) {
+        disk.getDirectory().recordGrowth(inode, length - inode.getLength());
+        inode.truncateUnsynced(length);
+      }
+    }
+
+    @Override
     public void sync() throws IOException {
       checkOpen();
       syncRange(0, inode.getLength());
+      inode.syncTruncation();
     }
 
     @Override

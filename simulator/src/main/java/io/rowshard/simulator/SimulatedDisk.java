@@ -3,6 +3,7 @@ package io.rowshard.simulator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.runtime.Disk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -115,6 +116,17 @@ public final class SimulatedDisk {
     byte[] content = new byte[Math.toIntExact(inode.getLength())];
     inode.read(0, ByteBuffer.wrap(content));
     return content;
+  }
+
+  /** Returns the last whole block of a file, or null if it has none or does not exist. */
+  public @Nullable ByteBuffer readLastBlock(String name) {
+    Inode inode = directory.getFiles().get(name);
+    if (inode == null || inode.getLength() < Disk.BLOCK_BYTES) {
+      return null;
+    }
+    ByteBuffer block = ByteBuffer.allocate(Disk.BLOCK_BYTES);
+    inode.read((inode.getLength() & -Disk.BLOCK_BYTES) - Disk.BLOCK_BYTES, block);
+    return block.flip();
   }
 
   /** Inverts one random bit of the byte at {@code offset}. */

@@ -20,6 +20,7 @@ public final class SegmentMetrics {
   public final Counter scannedSegments;
   public final Counter recoveredBytes;
   public final Counter runBytes;
+  public final Counter recycledRunFiles;
   public final Counter failedRunWrites;
   public final Counter hedgedReads;
   public final Counter failedReads;
@@ -55,6 +56,7 @@ public final class SegmentMetrics {
     recoveredBytes =
         registerCounter("recovery.bytes", "Bytes fetched for replay, compressed unless local");
     runBytes = registerCounter("run.bytes", "Bytes written to local run replicas");
+    recycledRunFiles = registerCounter("run.recycled", "Run replicas that reused a file");
     failedRunWrites =
         registerCounter("run.writes.failed", "Runs abandoned for a late or failed replica");
     hedgedReads = registerCounter("reads.hedged", "Reads that asked another replica after a delay");

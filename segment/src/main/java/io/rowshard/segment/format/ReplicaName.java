@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaName(long fileId, long tag, Kind kind) {
   private static final Pattern PATTERN =
-      Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})\\.(log|free|run|partial|corrupt)");
+      Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})\\.(log|free|run|partial|corrupt|recycled)");
 
   public enum Kind {
     /** A log replica. The tag is the random salt of its checksums. */
@@ -24,7 +24,12 @@ public record ReplicaName(long fileId, long tag, Kind kind) {
     /** A run replica that is being written. */
     PARTIAL,
     /** An empty marker file: a read of the run replica with the same ID and tag has failed. */
-    CORRUPT
+    CORRUPT,
+    /**
+     * The file of the deleted run with this ID, which a new run overwrites. The tag is random. Its
+     * {@link RunDescriptor} tells whether it holds that new run.
+     */
+    RECYCLED
   }
 
   /** Returns null for a name that belongs to another module. */

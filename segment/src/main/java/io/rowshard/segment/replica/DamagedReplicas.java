@@ -32,7 +32,7 @@ public final class DamagedReplicas {
     return version;
   }
 
-  private void invalidateReports() {
+  void invalidateReports() {
     version++;
   }
 

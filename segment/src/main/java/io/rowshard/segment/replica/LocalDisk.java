@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class LocalDisk {
   private static final Logger LOG = LoggerFactory.getLogger(LocalDisk.class);
   private static final long POLL_NANOS = SECONDS.toNanos(1);
-  private static final ExponentialBackoff DELETE_BACKOFF =
+  static final ExponentialBackoff RETRY_BACKOFF =
       new ExponentialBackoff(POLL_NANOS, SECONDS.toNanos(60));
 
   /** A blocking operation without a result. */
@@ -70,6 +70,11 @@ public final class LocalDisk {
   /** Returns whether {@code byteCount} optional bytes leave the disk clearly above its reserve. */
   boolean hasSurplusBytes(int byteCount) {
     return freeBytes - byteCount >= getRecoveryThresholdBytes();
+  }
+
+  /** Returns the space that deleted runs may keep. It is 0 well before the disk is full. */
+  long getCacheBytes() {
+    return freeBytes < 2 * getReserveBytes() ? 0 : getReserveBytes() / 8;
   }
 
   /**
@@ -134,7 +139,7 @@ public final class LocalDisk {
               context
                   .loop()
                   .schedule(
-                      DELETE_BACKOFF.getDelayNanos(retryCount),
+                      RETRY_BACKOFF.getDelayNanos(retryCount),
                       () -> deleteFile(name, retryCount + 1));
             });
   }
@@ -176,7 +181,7 @@ public final class LocalDisk {
               context
                   .loop()
                   .schedule(
-                      DELETE_BACKOFF.getDelayNanos(retryCount),
+                      RETRY_BACKOFF.getDelayNanos(retryCount),
                       () -> createMarker(name, isNeeded, retryCount + 1));
             });
   }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -162,6 +163,7 @@ public final class ReplicaInventory {
    * then durable. A log replica may have entered the index after the garbage scan.
    */
   public CompletableFuture<List<String>> listUndeletedFiles(RetiredFiles retiredFiles) {
+    List<ReplicaName> changingNames = runs.getChangingNames();
     return context
         .loop()
         .submit(
@@ -169,9 +171,9 @@ public final class ReplicaInventory {
             () -> {
               List<String> names = disk.files.list();
               disk.files.syncDirectory();
-              return names.stream()
-                  .map(ReplicaName::parse)
-                  .filter(Objects::nonNull)
+              return Stream.concat(
+                      changingNames.stream(),
+                      names.stream().map(ReplicaName::parse).filter(Objects::nonNull))
                   .filter(name -> FileIds.isRetired(name.fileId(), retiredFiles))
                   .toList();
             })

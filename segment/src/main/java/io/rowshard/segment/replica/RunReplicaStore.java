@@ -5,6 +5,7 @@ import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
 import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.ReadRunRequest;
@@ -31,6 +32,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,24 +48,39 @@ public final class RunReplicaStore implements Scrubber.Store {
   private final Long2ObjectMap<ReplicaName> runs = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<RunUpload> uploads = new Long2ObjectOpenHashMap<>();
   private final CorruptRuns corruptRuns;
+  private final RunFilePool filePool;
+  private final RecycledFileRecovery recovery;
 
   private RetiredFiles retiredFiles = RetiredFiles.getDefaultInstance();
+  private List<ReplicaName> changingNames = List.of();
   private long queuedBytes;
 
   public RunReplicaStore(
       SegmentContext context,
       LocalDisk disk,
       DamagedReplicas damage,
+      FeatureGate features,
       List<ReplicaName> existingFiles) {
     this.context = context;
     this.disk = disk;
     corruptRuns = new CorruptRuns(context.loop(), disk, damage, this);
+    filePool = new RunFilePool(context, disk, features);
+    recovery =
+        new RecycledFileRecovery(
+            context,
+            disk,
+            run -> {
+              runs.put(run.fileId(), run);
+              damage.invalidateReports();
+            });
     for (ReplicaName name : existingFiles) {
       if (name.kind() == Kind.RUN) {
         runs.put(name.fileId(), name);
       } else if (name.kind() == Kind.PARTIAL) {
         // No later process can complete this upload.
         disk.deleteFile(name);
+      } else if (name.kind() == Kind.RECYCLED) {
+        recovery.recoverFile(name);
       }
     }
     restoreMarkers(existingFiles);
@@ -131,6 +148,7 @@ public final class RunReplicaStore implements Scrubber.Store {
             written -> {
               if (request.last() && uploads.remove(fileId, upload)) {
                 runs.put(fileId, upload.getFinalName());
+                filePool.finishUpload(fileId, upload.getFileBlockCount());
               }
               return Empty.getDefaultInstance();
             });
@@ -184,17 +202,19 @@ public final class RunReplicaStore implements Scrubber.Store {
   public void markCorrupt(ReplicaName name, Throwable cause) {
     if (hasRun(name.fileId())) {
       corruptRuns.markRun(name, cause);
+      filePool.excludeRun(name.fileId()); // The device may be unable to store these blocks.
     }
   }
 
   public void delete(long fileId) {
     ReplicaName name = runs.remove(fileId);
     if (name != null) {
-      disk.deleteFile(name);
+      filePool.releaseFile(name);
       corruptRuns.removeRun(name);
     }
     RunUpload upload = uploads.remove(fileId);
     if (upload != null) {
+      filePool.excludeRun(fileId);
       context
           .loop()
           .observe(
@@ -203,6 +223,22 @@ public final class RunReplicaStore implements Scrubber.Store {
               failure ->
                   LOG.warn("Cannot close {}: {}", upload.getFinalName(), failure.toString()));
     }
+  }
+
+  /** See {@link RunFilePool#stopRecycling}. */
+  public void stopRecycling() {
+    filePool.stopRecycling();
+    changingNames =
+        Stream.concat(filePool.listPendingNames().stream(), recovery.listPendingNames().stream())
+            .toList();
+  }
+
+  /**
+   * Returns the files whose renames were pending at the last {@link #stopRecycling}. A garbage scan
+   * and a listing of the directory that follow that call can miss them.
+   */
+  List<ReplicaName> getChangingNames() {
+    return changingNames;
   }
 
   /** Keeps a delayed request, or a former owner, from writing purged data to this disk again. */
@@ -219,13 +255,13 @@ public final class RunReplicaStore implements Scrubber.Store {
       throw new RpcException(
           Code.NOT_FOUND, "a purge has retired run " + ReplicaName.formatId(fileId));
     }
-    RunUpload existing = uploads.get(fileId);
-    RunUpload upload =
-        existing == null ? new RunUpload(context.scheduler(), disk, fileId) : existing;
+    RunUpload upload = uploads.get(fileId);
     if (byteCount % BLOCK_BYTES != 0
         || byteCount > AlignedBufferPool.MAX_BUFFER_BYTES
         || runs.containsKey(fileId)
-        || !upload.acceptsBlock(request.firstBlockIndex())) {
+        || (upload == null
+            ? request.firstBlockIndex() != 0
+            : !upload.acceptsBlock(request.firstBlockIndex()))) {
       throw new RpcException(
           Code.INVALID_ARGUMENT,
           "run %s does not continue with firstBlockIndex=%d and byteCount=%d"
@@ -240,7 +276,11 @@ public final class RunReplicaStore implements Scrubber.Store {
       throw new RpcException(
           Code.DISK_FULL, "the disk is full: freeBytes=" + disk.getStatus().freeBytes());
     }
-    uploads.put(fileId, upload);
+    if (upload == null) {
+      ReplicaName recycledName = filePool.startUpload(fileId, byteCount / BLOCK_BYTES);
+      upload = new RunUpload(context.scheduler(), disk, fileId, recycledName);
+      uploads.put(fileId, upload);
+    }
     return upload;
   }
 

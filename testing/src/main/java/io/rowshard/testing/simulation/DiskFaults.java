@@ -119,12 +119,12 @@ final class DiskFaults {
     for (String name : choices.chooseSubset(ReplicaFiles.listFileNames(server.getMachine()), 0.7)) {
       int length = getDisk(server).readFile(name).length;
       if (length > 0 && !lastCopies.contains(name)) {
+        damagedReplicas.add(ReplicaFiles.parseReplica(server.getMachine(), name));
         int blockOffset = (choices.chooseInt(1, length) - 1) & -Disk.BLOCK_BYTES;
         getDisk(server)
             .flipBit(
                 name,
                 Math.min(length - 1, blockOffset + choices.chooseInt(1, Disk.BLOCK_BYTES) - 1));
-        damagedReplicas.add(ReplicaFiles.parseReplica(server.getMachine(), name));
       }
     }
   }

@@ -158,7 +158,7 @@ final class PreviousFormatChecker {
     }
   }
 
-  private static boolean hasChecksum(ByteBuffer bytes, int offset, int length, int expected) {
+  static boolean hasChecksum(ByteBuffer bytes, int offset, int length, int expected) {
     if (length < 0 || length > bytes.limit() - offset) {
       return false;
     }

@@ -2,18 +2,50 @@ package io.rowshard.testing.simulation;
 
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 
-/** Recognizes complete log and run replicas by their file names. */
+/**
+ * Recognizes complete log and run replicas by their file names. After a power loss, a run may have
+ * the name of a recycled file, and is recognized as docs/formats/segment.md describes.
+ */
 final class ReplicaFiles {
   private static final int FILE_ID_DIGITS = 16;
+  private static final int DESCRIPTOR_OFFSET = 4072;
+  private static final int DESCRIPTOR_MAGIC = 0x52534401;
 
   private ReplicaFiles() {}
 
-  static boolean isReplica(String fileName) {
-    return isLogReplica(fileName) || fileName.endsWith(".run");
+  static boolean isReplica(SimulatedMachine machine, String fileName) {
+    return isLogReplica(fileName)
+        || fileName.endsWith(".run")
+        || (isRecycled(fileName) && findFileId(machine, fileName) != parseFileId(fileName));
+  }
+
+  /** Returns whether a write to {@code fileName} belongs to the upload of a run. */
+  static boolean isUpload(String fileName) {
+    return fileName.endsWith(".partial") || isRecycled(fileName);
+  }
+
+  static boolean isRecycled(String fileName) {
+    return fileName.endsWith(".recycled");
+  }
+
+  private static long parseFileId(String fileName) {
+    return HexFormat.fromHexDigitsToLong(fileName, 0, FILE_ID_DIGITS);
+  }
+
+  /** Returns the ID in the descriptor of a recycled file, and otherwise that in the name. */
+  private static long findFileId(SimulatedMachine machine, String fileName) {
+    ByteBuffer block = isRecycled(fileName) ? machine.getDisk().readLastBlock(fileName) : null;
+    return block != null
+            && block.getInt(DESCRIPTOR_OFFSET + 16) == DESCRIPTOR_MAGIC
+            && PreviousFormatChecker.hasChecksum(
+                block, DESCRIPTOR_OFFSET, 20, block.getInt(DESCRIPTOR_OFFSET + 20))
+        ? block.getLong(DESCRIPTOR_OFFSET)
+        : parseFileId(fileName);
   }
 
   static boolean isLogReplica(String fileName) {
@@ -21,12 +53,11 @@ final class ReplicaFiles {
   }
 
   static Replica parseReplica(SimulatedMachine machine, String fileName) {
-    return new Replica(
-        HexFormat.fromHexDigitsToLong(fileName, 0, FILE_ID_DIGITS), machine.getHost());
+    return new Replica(findFileId(machine, fileName), machine.getHost());
   }
 
   static List<String> listFileNames(SimulatedMachine machine) {
-    return machine.getDisk().listFiles().stream().filter(ReplicaFiles::isReplica).toList();
+    return machine.getDisk().listFiles().stream().filter(name -> isReplica(machine, name)).toList();
   }
 
   /** Deletes the machine's replicas of {@code fileIds}, as another program might. */

@@ -396,10 +396,11 @@ final class SimulatedCluster {
         "a coordinator refused a commit as a defect of its server");
   }
 
-  /** Never injects an error. A log replica is deleted by a rename, so that it can be recycled. */
+  /** Never injects an error. A rename deletes a replica that is to be recycled. */
   private boolean inspectDisk(SimulatedMachine machine, Operation operation, String fileName) {
-    if ((operation == Operation.DELETE || operation == Operation.RENAME)
-        && ReplicaFiles.isReplica(fileName)) {
+    if ((operation == Operation.DELETE
+            || (operation == Operation.RENAME && !ReplicaFiles.isRecycled(fileName)))
+        && ReplicaFiles.isReplica(machine, fileName)) {
       try {
         metadata.recordDeletion(ReplicaFiles.parseReplica(machine, fileName));
         if (!isFinalized() && machine.getDisk().listFiles().contains(fileName)) {
