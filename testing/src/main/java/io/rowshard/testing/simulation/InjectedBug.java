@@ -11,6 +11,10 @@ enum InjectedBug {
   NO_LOG_SYNC,
   NO_RUN_SYNC,
   NO_DIRECTORY_SYNC,
+  RECYCLED_NAME_NOT_SYNCED,
+  RECYCLED_RUN_NOT_RESTORED,
+  RECYCLED_RUN_NOT_PURGED,
+  RECYCLED_RUN_BEFORE_FINALIZATION,
   COMMIT_AFTER_TWO_REPLICAS,
   REPLY_BEFORE_COMMIT,
   NO_FENCE,
@@ -97,6 +101,14 @@ enum InjectedBug {
       case NO_RUN_SYNC -> replaceUses("segment.replica.RunUpload", "publishFile", "sync", "");
       case NO_DIRECTORY_SYNC ->
           replaceUses("segment.replica.RunUpload", "publishFile", "syncDirectory", "");
+      case RECYCLED_NAME_NOT_SYNCED ->
+          replaceUses("segment.replica.RunFilePool", "renameFiles", "syncDirectory", "");
+      case RECYCLED_RUN_NOT_RESTORED ->
+          replaceBody("segment.format.RunDescriptor", "parse", "return null;");
+      case RECYCLED_RUN_NOT_PURGED ->
+          replaceBody("segment.replica.RunFilePool", "stopRecycling", "{}");
+      case RECYCLED_RUN_BEFORE_FINALIZATION ->
+          replaceUses("segment.replica.RunFilePool", "startUpload", "isEnabled", "$_ = true;");
       case COMMIT_AFTER_TWO_REPLICAS ->
           replaceUses(
               "segment.writer.OpenSegment",

@@ -171,6 +171,10 @@ final class InjectedBugTest {
       case FLUSH_PASSES_PENDING_RECORD -> new ScenarioTest(pending, "noFlushPassesAPendingRecord");
       case RELEASE_WITH_PENDING_RECORDS ->
           new ScenarioTest(pending, "ownerThatCannotOpenTheRangePassesItsPendingRecordsOn");
+      case RECYCLED_NAME_NOT_SYNCED ->
+          new ScenarioTest(RecycledRunScenarioTest.class, "flushSurvivesTheLossOfAllItsRenames");
+      case RECYCLED_RUN_NOT_PURGED ->
+          new ScenarioTest(RecycledRunScenarioTest.class, "purgeRemovesRecycledFiles", "[the files");
       case RELEASE_WITHOUT_FLUSH ->
           new ScenarioTest(FlushScenarioTest.class, "moveKeepsTheWritesThatFollowItsFirstFlush");
       case MERGE_WITH_SESSIONS -> new ScenarioTest(merge, "markOfOneRangeHidesNoPutOfTheOther");
@@ -246,6 +250,8 @@ final class InjectedBugTest {
           Set.of(Kind.DUPLICATE_EFFECT);
       case FILE_IN_ONE_RACK, SHARDS_IN_ONE_RACK -> Set.of(Kind.TOO_FEW_RACKS);
       case MISPLACED_FILES_NOT_REPORTED -> Set.of(Kind.FALSE_HEALTH);
+      case RECYCLED_RUN_NOT_RESTORED -> Set.of(Kind.LIVE_FILE_DELETED);
+      case RECYCLED_RUN_BEFORE_FINALIZATION -> Set.of(Kind.EARLY_FORMAT);
       case NEW_REDO_BEFORE_FINALIZATION,
           NEW_IDENTITY_BEFORE_FINALIZATION,
           NEW_METADATA_BEFORE_FINALIZATION ->
@@ -280,6 +286,8 @@ final class InjectedBugTest {
     return switch (bug) {
       case NO_LOG_SYNC, NO_RUN_SYNC, NO_DIRECTORY_SYNC, REPLY_BEFORE_COMMIT ->
           List.of(CLUSTER_POWER_LOSS);
+      case RECYCLED_RUN_NOT_RESTORED -> List.of(CLUSTER_POWER_LOSS);
+      case RECYCLED_RUN_BEFORE_FINALIZATION -> List.of(CLIENT_CLOSE);
       case COMMIT_AFTER_TWO_REPLICAS -> List.of(SLOW_DISK, SERVER_KILL);
       case NEW_REDO_BEFORE_FINALIZATION,
           NEW_IDENTITY_BEFORE_FINALIZATION,

@@ -122,7 +122,7 @@ class InterruptionScenarioTest {
           .getDisk()
           .setInterceptor(
               (operation, name) ->
-                  isFailing && operation == Operation.SYNC && name.endsWith(".partial"));
+                  isFailing && operation == Operation.SYNC && ReplicaFiles.isUpload(name));
     }
   }
 

@@ -388,7 +388,7 @@ final class PurgeScenarioTest {
         .findOtherServer()
         .getMachine()
         .getDisk()
-        .setInterceptor((operation, name) -> name.endsWith(".partial"));
+        .setInterceptor((operation, name) -> ReplicaFiles.isUpload(name));
     scenario.simulation.await(scenario.getAdmin().startPurge(TABLE));
     CompletableFuture<PurgeResult> purge = scenario.getAdmin().finishPurge(TABLE, progress -> {});
     scenario.simulation.runFor(Scenario.DELIVERY_TIMEOUT.multipliedBy(2));

@@ -28,7 +28,7 @@ final class TransientDiskErrorScenarioTest {
   void runIsNotLostAfterItsReadErrorsHaveEnded() {
     LossReport report = failRunOperation(Operation.READ);
     // A repair would replace the marked replicas.
-    setInterceptor((operation, name) -> name.endsWith(".partial"));
+    setInterceptor((operation, name) -> ReplicaFiles.isUpload(name));
     simulation.runFor(Duration.ofSeconds(15));
 
     simulation.await(scenario.getAdmin().acceptDataLoss(report));

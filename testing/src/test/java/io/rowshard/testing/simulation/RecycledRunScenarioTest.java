@@ -1,0 +1,72 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.history.SecretSearch.createSecret;
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.client.Put;
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each of three servers keeps the file of a dropped table's run for reuse. */
+@ParameterizedClass
+@MethodSource("io.rowshard.testing.simulation.Scenario#getSeeds")
+final class RecycledRunScenarioTest {
+  private static final String DROPPED_TABLE = "dropped";
+
+  private final Scenario scenario;
+  private final Simulation simulation;
+  private final List<Node> servers;
+
+  RecycledRunScenarioTest(long seed) {
+    scenario = new Scenario(seed, List.of("", "", ""));
+    simulation = scenario.simulation;
+    servers = scenario.cluster.getServers();
+    simulation.await(scenario.getAdmin().createTable(DROPPED_TABLE, List.of()));
+    scenario.save(new Put(DROPPED_TABLE, KEY).add("value", createSecret(1)));
+    simulation.await(scenario.getAdmin().flushTable(DROPPED_TABLE));
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.await(scenario.getAdmin().dropTable(DROPPED_TABLE));
+    simulation.runUntil(() -> servers.stream().allMatch(RecycledRunScenarioTest::hasRecycledFile));
+  }
+
+  @Test
+  void flushSurvivesTheLossOfAllItsRenames() {
+    scenario.save(createPut("flushed"));
+    scenario.flushTable();
+    assertThat(scenario.getCount("segment.run.recycled")).isEqualTo(3);
+
+    for (Node server : servers) {
+      server.getMachine().getDisk().setTearing(false);
+      server.getMachine().cutPower();
+    }
+    servers.forEach(Node::start);
+    CompletableFuture<?> read = scenario.observer.get(Scenario.TABLE, KEY);
+    simulation.runUntil(read::isDone);
+
+    assertThat(read).as("the value").isCompleted();
+    assertThat(scenario.readText("value")).isEqualTo("flushed");
+  }
+
+  @Test
+  void purgeRemovesRecycledFiles() {
+    simulation.await(scenario.getAdmin().startPurge(DROPPED_TABLE));
+    CompletableFuture<?> purge = scenario.getAdmin().finishPurge(DROPPED_TABLE, progress -> {});
+    // An unused file would expire after 30 s.
+    simulation.tryRunUntil(purge::isDone, Duration.ofSeconds(15));
+
+    assertThat(servers).as("the files").noneMatch(RecycledRunScenarioTest::hasRecycledFile);
+    assertThat(purge).isCompleted();
+    assertThat(scenario.cluster.findSecrets().values()).isEmpty();
+  }
+
+  private static boolean hasRecycledFile(Node server) {
+    return server.getMachine().getDisk().listFiles().stream().anyMatch(ReplicaFiles::isRecycled);
+  }
+}
