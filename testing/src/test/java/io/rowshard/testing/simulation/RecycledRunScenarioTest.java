@@ -3,6 +3,7 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.history.SecretSearch.createSecret;
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.createPut;
+import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.Put;
@@ -10,11 +11,12 @@ import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Each of three servers keeps the file of a dropped table's run for reuse. */
+/** Each of three servers keeps the files of a dropped table's runs for reuse. */
 @ParameterizedClass
 @MethodSource("io.rowshard.testing.simulation.Scenario#getSeeds")
 final class RecycledRunScenarioTest {
@@ -28,8 +30,10 @@ final class RecycledRunScenarioTest {
     scenario = new Scenario(seed, List.of("", "", ""));
     simulation = scenario.simulation;
     servers = scenario.cluster.getServers();
-    simulation.await(scenario.getAdmin().createTable(DROPPED_TABLE, List.of()));
-    scenario.save(new Put(DROPPED_TABLE, KEY).add("value", createSecret(1)));
+    // More ranges than the flushes of a purge can overwrite.
+    List<byte[]> keys = IntStream.range(0, 8).mapToObj(index -> toBytes("key" + index)).toList();
+    simulation.await(scenario.getAdmin().createTable(DROPPED_TABLE, keys));
+    keys.forEach(key -> scenario.save(new Put(DROPPED_TABLE, key).add("value", createSecret(1))));
     simulation.await(scenario.getAdmin().flushTable(DROPPED_TABLE));
     simulation.runFor(Duration.ofSeconds(2));
     simulation.await(scenario.getAdmin().dropTable(DROPPED_TABLE));
