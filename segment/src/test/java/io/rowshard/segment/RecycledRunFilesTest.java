@@ -276,7 +276,9 @@ class RecycledRunFilesTest {
             if (--remainingCount[0] == 0) {
               cluster.servers.forEach(server -> server.machine.cutPower());
             }
-            return operation != Operation.READ && !name.endsWith(".log") && random.nextInt(150) == 0;
+            return operation != Operation.READ
+                && !name.endsWith(".log")
+                && random.nextInt(150) == 0;
           });
       while (holder.process.isAlive()) {
         byte[] content = TestLog.createBody(random.nextInt(), random.nextInt(60_000));

@@ -43,8 +43,8 @@ class RunDescriptorTest {
   }
 
   @Property(seed = "1")
-  void rejectsArbitraryBytes(
-      @ForAll @Size(DESCRIPTOR_BYTES) byte[] bytes, @ForAll boolean hasMagic) throws IOException {
+  void rejectsArbitraryBytes(@ForAll @Size(DESCRIPTOR_BYTES) byte[] bytes, @ForAll boolean hasMagic)
+      throws IOException {
     ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).put(OFFSET, bytes);
     if (hasMagic) {
       block.putInt(OFFSET + 16, 0x52534401);
@@ -56,7 +56,8 @@ class RunDescriptorTest {
   @Property(seed = "1")
   void rejectsARunBlockThatContainsADescriptor(
       @ForAll long fileId, @ForAll @IntRange(max = OFFSET) int offset) throws IOException {
-    ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).put(offset, HexFormat.of().parseHex(EXAMPLE));
+    ByteBuffer block =
+        ByteBuffer.allocate(BLOCK_BYTES).put(offset, HexFormat.of().parseHex(EXAMPLE));
     new RunFormat(fileId).writeTrailers(block, 0);
 
     assertThat(RunDescriptor.parse(block)).isNull();

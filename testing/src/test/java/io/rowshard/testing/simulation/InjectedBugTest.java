@@ -174,7 +174,8 @@ final class InjectedBugTest {
       case RECYCLED_NAME_NOT_SYNCED ->
           new ScenarioTest(RecycledRunScenarioTest.class, "flushSurvivesTheLossOfAllItsRenames");
       case RECYCLED_RUN_NOT_PURGED ->
-          new ScenarioTest(RecycledRunScenarioTest.class, "purgeRemovesRecycledFiles", "[the files");
+          new ScenarioTest(
+              RecycledRunScenarioTest.class, "purgeRemovesRecycledFiles", "[the files");
       case RELEASE_WITHOUT_FLUSH ->
           new ScenarioTest(FlushScenarioTest.class, "moveKeepsTheWritesThatFollowItsFirstFlush");
       case MERGE_WITH_SESSIONS -> new ScenarioTest(merge, "markOfOneRangeHidesNoPutOfTheOther");
