@@ -108,6 +108,7 @@ final class Worker {
         workload,
         startEpochMillis,
         List.of(task.clientSlice()),
+        /* processP99Millis= */ List.of(),
         measurements,
         smallBufferMeasurements,
         usage,

@@ -201,6 +201,9 @@ final class BenchCommandTest {
     assertThat(merged.savedCount())
         .isEqualTo(
             Report.read(first).summary().savedCount() + Report.read(second).summary().savedCount());
+    assertThat(execute(store, "merge " + first + " " + second).output())
+        .containsPattern("p99 by generator .* \\(2 processes\\)")
+        .containsPattern("slowest servers +\\S+: p50 ");
     assertThat(execute(store, "merge " + first).exitCode())
         .isEqualTo(AbstractBenchCommand.EXIT_INCOMPLETE);
     assertThat(execute(store, "merge " + first + " " + first).output())

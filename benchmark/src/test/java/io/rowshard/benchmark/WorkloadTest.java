@@ -150,6 +150,7 @@ final class WorkloadTest {
             workload,
             0,
             List.of(new Slice(63, 126)),
+            List.of(),
             measurements,
             new Measurements(),
             null,

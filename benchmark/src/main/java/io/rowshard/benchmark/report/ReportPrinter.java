@@ -50,6 +50,7 @@ public final class ReportPrinter {
     printLine("latency beyond linger", "%s", formatLatency(summary.writeLatency()));
     printLine("longest stall", "%,.0f ms", summary.longestStallMillis());
     printServerWrites(summary.slowestServers());
+    printProcessLatencies(result.processP99Millis());
     printLine("get latency", "%s", formatLatency(summary.getLatency()));
     printLine("scan latency", "%s", formatLatency(summary.scanLatency()));
     printLine(
@@ -90,6 +91,20 @@ public final class ReportPrinter {
         verification.wrongCount(),
         verification.incompleteCount());
     verification.messages().forEach(message -> printLine("", "%s", message));
+  }
+
+  /** A generator that is short of CPU raises only its own p99. */
+  private void printProcessLatencies(List<Double> sortedP99Millis) {
+    int count = sortedP99Millis.size();
+    if (count > 1) {
+      printLine(
+          "p99 by generator",
+          "half at most %,.0f, 90%% at most %,.0f, highest %,.0f ms (%d processes)",
+          sortedP99Millis.get((count - 1) / 2),
+          sortedP99Millis.get((count * 9 - 1) / 10),
+          sortedP99Millis.get(count - 1),
+          count);
+    }
   }
 
   private void printServerWrites(List<Summary.ServerWrites> servers) {

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Everything that some of a run's processes measured. Mergeable.
  *
  * @param clientSlices the clients of those processes
+ * @param processP99Millis the p99 of each merged process's writes; empty before a merge
  */
 public record RunResult(
     String backend,
     Workload workload,
     long startEpochMillis,
     List<Slice> clientSlices,
+    List<Double> processP99Millis,
     Measurements measurements,
     Measurements smallBufferMeasurements,
     @Nullable ServerUsage serverUsage,
@@ -28,6 +30,13 @@ public record RunResult(
   public RunResult {
     // Absent from the files of older versions.
     smallBufferMeasurements = requireNonNullElseGet(smallBufferMeasurements, Measurements::new);
+    processP99Millis = requireNonNullElseGet(processP99Millis, List::of);
+  }
+
+  private List<Double> listProcessP99Millis() {
+    return processP99Millis.isEmpty()
+        ? List.of(measurements.getWriteLatency().getPercentileMillis(99))
+        : processP99Millis;
   }
 
   public long getClientCount() {
@@ -70,6 +79,10 @@ public record RunResult(
         first.workload,
         first.startEpochMillis,
         slices,
+        results.stream()
+            .flatMap(result -> result.listProcessP99Millis().stream())
+            .sorted()
+            .toList(),
         measurements,
         smallBufferMeasurements,
         usage,

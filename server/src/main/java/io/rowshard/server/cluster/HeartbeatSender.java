@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * behind no other work. While the server's loop is late, it repeats the last status and reports the
  * delay as a stall. Silence therefore means that the process or its network has stopped.
  *
+ * <p>The coordinator derives its silence timeout from the gaps between heartbeats. A status is
+ * therefore repeated before the next, as often as the cluster's size permits.
+ *
  * <p>The public methods are called on the server's loop, and all others run on the sender's.
  */
 public final class HeartbeatSender {
@@ -30,6 +34,11 @@ public final class HeartbeatSender {
 
   /** How long a server may take to join, and its loop may be blocked before heartbeats end. */
   private static final long MAX_STATUS_DELAY_NANOS = SECONDS.toNanos(10);
+
+  private static final int MAX_HEARTBEATS_PER_STATUS = 3;
+
+  /** Beyond this rate of all servers together, a status is not repeated. */
+  private static final int MAX_CLUSTER_HEARTBEATS_PER_SECOND = 2_500;
 
   /** Receives the active coordinator's responses, on the server's loop. */
   public interface ResponseHandler {
@@ -50,6 +59,7 @@ public final class HeartbeatSender {
 
   private HeartbeatRequest status = HeartbeatRequest.getDefaultInstance();
   private long nextStatusNanos;
+  private int heartbeatsPerStatus = 1;
   private long nextProbeNanos;
 
   /** Whether a heartbeat is due, and waits for the active coordinator's previous response. */
@@ -94,8 +104,17 @@ public final class HeartbeatSender {
   }
 
   /** Sends {@code nextStatus}. Call this at each interval. */
-  public void sendStatus(HeartbeatRequest nextStatus) {
-    loop.execute(() -> replaceStatus(nextStatus, intervalNanos));
+  public void sendStatus(HeartbeatRequest nextStatus, int serverCount) {
+    long affordableCount =
+        MAX_CLUSTER_HEARTBEATS_PER_SECOND
+            * intervalNanos
+            / SECONDS.toNanos(Math.max(1, serverCount));
+    loop.execute(
+        () -> {
+          heartbeatsPerStatus =
+              (int) Longs.constrainToRange(affordableCount, 1, MAX_HEARTBEATS_PER_STATUS);
+          replaceStatus(nextStatus, intervalNanos);
+        });
   }
 
   /** Ends the heartbeats. The handler receives no further response. */
@@ -135,7 +154,7 @@ public final class HeartbeatSender {
       return;
     }
     // A punctual status arrives first, and cancels this timer.
-    repeatTimer = loop.schedule(intervalNanos * 9 / 8, this::sendHeartbeat);
+    repeatTimer = loop.schedule(intervalNanos * 9 / 8 / heartbeatsPerStatus, this::sendHeartbeat);
     HeartbeatRequest request =
         status.toBuilder()
             .setHighestMetadataVersion(metadataVersion.getAsLong())

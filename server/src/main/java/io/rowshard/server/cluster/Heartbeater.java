@@ -94,7 +94,8 @@ public final class Heartbeater {
    * Sends a heartbeat, with the open failures of {@code ranges} and the load of {@code
    * measuredRanges}.
    */
-  public void send(List<Range> ranges, List<Range> measuredRanges, boolean isPurging) {
+  public void send(
+      List<Range> ranges, List<Range> measuredRanges, boolean isPurging, int serverCount) {
     long nowNanos = loop.getMonotonicNanos();
     double rowCount = metrics.writeRows.count();
     SegmentService.DiskStatus disk = segments.getDiskStatus();
@@ -130,7 +131,7 @@ public final class Heartbeater {
     }
     lastSendNanos = nowNanos;
     lastRowCount = rowCount;
-    sender.sendStatus(request.build());
+    sender.sendStatus(request.build(), serverCount);
   }
 
   public void setLoad(LoadReport load) {

@@ -19,10 +19,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two simulated processes stand for the server's two threads. Times are virtual. */
 final class HeartbeatSenderTest {
   private static final HeartbeatRequest STATUS = HeartbeatRequest.newBuilder().setLogId(7).build();
+
+  /** No punctual status is repeated in a cluster of this size. */
+  private static final int LARGE_SERVER_COUNT = 1_000;
 
   private final Simulation simulation = new Simulation(1);
   private final FakeCoordinator first = new FakeCoordinator("first");
@@ -57,6 +62,20 @@ final class HeartbeatSenderTest {
     assertThat(responseCount).isEqualTo(8);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 3", "200, 3", "300, 2", "400, 1"})
+  void smallerClusterRepeatsEachStatusWithoutItsReports(int serverCount, int expectedCount) {
+    for (int index = 0; index < 8; index++) {
+      sender.sendStatus(STATUS.toBuilder().addFailedRangeIds(3).build(), serverCount);
+      simulation.runFor(Duration.ofMillis(250));
+    }
+
+    assertThat(first.heartbeats)
+        .hasSize(8 * expectedCount)
+        .allMatch(heartbeat -> heartbeat.getLogStallMillis() == 0);
+    assertThat(first.listFailedRangeIds()).hasSize(8);
+  }
+
   /** A standby counts the servers that have called it in the last 5 s. */
   @Test
   void serverThatReachesTheActiveCoordinatorKeepsCallingTheStandby() {
@@ -72,7 +91,7 @@ final class HeartbeatSenderTest {
 
   @Test
   void blockedLoopIsReportedAsAStallAndAfterTenSecondsAsSilence() {
-    sender.sendStatus(STATUS.toBuilder().addFailedRangeIds(3).build());
+    sender.sendStatus(STATUS.toBuilder().addFailedRangeIds(3).build(), LARGE_SERVER_COUNT);
     serverLoop.pause();
     simulation.runFor(Duration.ofMillis(100));
     metadataVersion = 5;
@@ -122,7 +141,7 @@ final class HeartbeatSenderTest {
     sendStatuses(1);
     first.process.pause();
     sendStatuses(1);
-    sender.sendStatus(STATUS.toBuilder().addFailedRangeIds(3).build());
+    sender.sendStatus(STATUS.toBuilder().addFailedRangeIds(3).build(), LARGE_SERVER_COUNT);
     sendStatuses(1);
     first.process.resume();
     simulation.runFor(Duration.ofMillis(20));
@@ -144,7 +163,7 @@ final class HeartbeatSenderTest {
 
   private void sendStatuses(int count) {
     for (int index = 0; index < count; index++) {
-      sender.sendStatus(STATUS);
+      sender.sendStatus(STATUS, LARGE_SERVER_COUNT);
       simulation.runFor(Duration.ofMillis(250));
     }
   }
