@@ -4,8 +4,8 @@
 
 **Cause.** A second holder is asked only for a segment that takes longer than the median one. A log of one segment has no median. The simulator showed this with a slow disk; it has no bandwidth limits.
 
-**Open.** One attempt made `LogRead` request the only segment from another holder after 1 s, which passed this bug's test. It was withdrawn, because
-`PendingWriteScenarioTest.logKeepsPendingRecordsWhileOtherRangesFlush` then failed: it holds the network's reads to keep a range closed, and the range opened, probably from a local replica.
-That test first needs another way to delay the replay. `PrefixRead` never asks a second holder either.
+**Fix.** `LogRead` requests the only segment from another holder after 16 times `lateLogNanos`, or 480 ms. That doubles the work for one segment at most.
+A first attempt had been withdrawn, because `PendingWriteScenarioTest.logKeepsPendingRecordsWhileOtherRangesFlush` holds the network's reads to keep a range closed, and the range then opened from a local replica.
+That test now fails the local reads too. `PrefixRead` still never asks a second holder.
 
-**Test,** expected to fail: `LogRecoveryTest.leavesASlowHolderOfTheOnlySegment`.
+**Test.** `LogRecoveryTest.leavesASlowHolderOfTheOnlySegment`.

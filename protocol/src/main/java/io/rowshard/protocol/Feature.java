@@ -31,6 +31,8 @@ public enum Feature {
   RESTORE_ORIGIN_RULES(ClusterVersion.V2),
   /** A snapshot records its cluster version, below which no cluster restores its backup. */
   SNAPSHOT_VERSIONS(ClusterVersion.V2),
+  /** A range opens before the flush of its replay, and its manifest names the replayed log. */
+  OPEN_BEFORE_FLUSH(ClusterVersion.V2),
   /** Settings in the metadata override those of the nodes. */
   CLUSTER_SETTINGS(ClusterVersion.V2);
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** A closed log whose end is known, and whose segments each have a holder that responds. */
 public interface FencedLog {
@@ -12,7 +13,22 @@ public interface FencedLog {
   record ReplayFilter(long rangeId, int epoch, long flushedLsn) {}
 
   /**
-   * The oldest records that a filter selects, in the form of {@link #readRecords}.
+   * Buffers of whole {@link LogRecords} in log order. They are immutable, may be read from any
+   * thread, and need no release.
+   *
+   * @param committed the records up to the log's committed LSN in metadata, which every recovery
+   *     finds
+   * @param tail the later ones. Another recovery may find more or fewer of those that never
+   *     committed.
+   */
+  record Records(List<ByteBuf> committed, List<ByteBuf> tail) {
+    public List<ByteBuf> listAll() {
+      return Stream.concat(committed.stream(), tail.stream()).toList();
+    }
+  }
+
+  /**
+   * The oldest records that a filter selects, in the form of {@link Records}.
    *
    * @param lastLsn the last group that was read, or empty if the read reached the end of the log
    */
@@ -24,11 +40,8 @@ public interface FencedLog {
    * read.
    *
    * @param reserver is given the size of the records so far, and returns whether they fit
-   * @return for each of those filters, buffers of whole {@link LogRecords} in log order. They are
-   *     immutable, may be read from any thread, and need no release.
    */
-  CompletableFuture<List<List<ByteBuf>>> readRecords(
-      List<ReplayFilter> filters, LongPredicate reserver);
+  CompletableFuture<List<Records>> readRecords(List<ReplayFilter> filters, LongPredicate reserver);
 
   /**
    * Like {@link #readRecords}, for records that do not fit in memory at once. It reads pages in log

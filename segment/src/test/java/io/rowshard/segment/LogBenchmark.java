@@ -208,7 +208,10 @@ public final class LogBenchmark {
             server.loop)
         .thenApply(
             ranges ->
-                ranges.stream().flatMap(List::stream).mapToLong(ByteBuf::readableBytes).sum());
+                ranges.stream()
+                    .flatMap(records -> records.listAll().stream())
+                    .mapToLong(ByteBuf::readableBytes)
+                    .sum());
   }
 
   private void deleteSegment(SegmentInfo segment) {

@@ -4,9 +4,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.proto.LogInfo;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.runtime.Disk;
 import io.rowshard.segment.FencedLog.ReplayFilter;
@@ -23,8 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Fencing, and the evidence for a log's end. Durations are in the simulator's virtual time. */
 class LogRecoveryTest {
@@ -83,13 +82,46 @@ class LogRecoveryTest {
   }
 
   @Test
-  void returnsOneBufferForEachSegmentOfARange() {
-    log.commitGroups(39);
+  void returnsOneBufferForEachSegmentOfARangeAndSeparatesTheTail() {
+    log.commitGroups(36);
+    simulation.runFor(ofSeconds(2));
+    log.commitGroups(3);
 
     List<ReplayFilter> filters =
         List.of(new ReplayFilter(TestLog.RANGE_ID, TestLog.EPOCH, 0), new ReplayFilter(99, 1, 0));
 
-    assertThat(readRecords(filters, Long.MAX_VALUE)).extracting(List::size).containsExactly(3, 0);
+    FencedLog fenced = simulation.await(newOwner.service.openLog(log.close(), 0));
+    List<FencedLog.Records> records = simulation.await(fenced.readRecords(filters, bytes -> true));
+
+    assertThat(records.get(0).committed()).hasSize(3);
+    assertThat(countBytes(List.of(records.get(0).committed(), records.get(0).tail())))
+        .containsExactly(37 * 1_024, 3 * 1_024);
+    assertThat(records.get(1).listAll()).isEmpty();
+  }
+
+  @Test
+  void logThatEndsAtItsCommittedLsnNeedsOnlyOneReplicaWithItsGroups() {
+    log.commitGroups(4);
+    simulation.runFor(ofSeconds(2));
+    log.commitGroups(2);
+    log.owner.process.kill();
+    holders.get(1).process.kill();
+    holders.get(2).restart();
+    LogInfo closedLog = log.close();
+    List<ReplayFilter> filters = List.of(new ReplayFilter(TestLog.RANGE_ID, TestLog.EPOCH, 0));
+
+    FencedLog fenced =
+        simulation.await(
+            newOwner.service.openLog(closedLog.toBuilder().setFencedLsn(5).build(), 0));
+
+    assertThat(simulation.await(fenced.readRecords(filters, bytes -> true)))
+        .extracting(records -> joinBuffers(records.listAll()).readableBytes())
+        .containsExactly(5 * 1_024);
+    assertThatThrownBy(
+            () ->
+                simulation.await(
+                    newOwner.service.openLog(closedLog.toBuilder().setFencedLsn(6).build(), 0)))
+        .hasMessageContaining("its length is unknown");
   }
 
   @Test
@@ -120,11 +152,13 @@ class LogRecoveryTest {
     }
 
     assertThat(prefixCount).isGreaterThan(2);
-    assertThat(records)
-        .isEqualTo(
-            readRecords(
-                    List.of(new ReplayFilter(TestLog.RANGE_ID, TestLog.EPOCH, 0)), Long.MAX_VALUE)
-                .get(0));
+    List<ReplayFilter> filters = List.of(new ReplayFilter(TestLog.RANGE_ID, TestLog.EPOCH, 0));
+    assertThat(joinBuffers(records))
+        .isEqualTo(joinBuffers(readRecords(filters, Long.MAX_VALUE).get(0)));
+  }
+
+  private static ByteBuf joinBuffers(List<ByteBuf> buffers) {
+    return Unpooled.copiedBuffer(buffers.toArray(ByteBuf[]::new));
   }
 
   @Test
@@ -182,9 +216,6 @@ class LogRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A second holder is asked only for a segment that is slower than the median",
-      withExceptions = MultipleFailuresError.class)
   void leavesASlowHolderOfTheOnlySegment() {
     log.commitGroups(5);
     holders.get(1).getDisk().setExtraLatency(ofSeconds(3));
@@ -194,8 +225,7 @@ class LogRecoveryTest {
     boolean isTimely = recovery.isDone();
 
     log.assertComplete(simulation.await(recovery));
-    assertSoftly(
-        softly -> softly.assertThat(isTimely).as("the recovery has ended within 2 s").isTrue());
+    assertThat(isTimely).as("the recovery has ended within 2 s").isTrue();
   }
 
   @Test
@@ -356,7 +386,7 @@ class LogRecoveryTest {
     log.commitGroups(5);
     holders.forEach(this::corruptThirdGroup);
 
-    assertRecoveryFails("no replica can be read", "has valid groups 1 to 2, expected 1 to 6");
+    assertRecoveryFails("no replica can be read", "has valid groups 1 to 2, expected 2 to 6");
     assertRecoveryWaitsFor(holders.toArray(Server[]::new));
   }
 
@@ -482,7 +512,11 @@ class LogRecoveryTest {
 
   private List<List<ByteBuf>> readRecords(List<ReplayFilter> filters, long maxBytes) {
     FencedLog fenced = simulation.await(newOwner.service.openLog(log.close(), 0));
-    return simulation.await(fenced.readRecords(filters, byteCount -> byteCount <= maxBytes));
+    return simulation
+        .await(fenced.readRecords(filters, byteCount -> byteCount <= maxBytes))
+        .stream()
+        .map(FencedLog.Records::listAll)
+        .toList();
   }
 
   private static List<Integer> countBytes(List<List<ByteBuf>> ranges) {

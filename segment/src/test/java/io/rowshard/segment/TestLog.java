@@ -178,7 +178,7 @@ final class TestLog implements ReplicatedLog.Listener {
             fenced ->
                 fenced.readRecords(
                     List.of(new ReplayFilter(RANGE_ID, EPOCH, flushedLsn)), byteCount -> true))
-        .thenApply(ranges -> verifyRecords(ranges.get(0)));
+        .thenApply(ranges -> verifyRecords(ranges.get(0).listAll()));
   }
 
   /** Checks that a recovery returns consecutive groups, and among them every committed one. */

@@ -26,6 +26,8 @@ public final class ServerMetrics {
   public final Counter flushes;
   public final Counter openedRanges;
   public final Counter replayedRecords;
+  public final Counter unflushedReplays;
+  public final Counter copiedTailBytes;
   public final Counter releasedRanges;
   public final Counter splitRanges;
   public final Counter startedMerges;
@@ -66,6 +68,11 @@ public final class ServerMetrics {
     flushes = createCounter("flushes", "Memtables flushed");
     openedRanges = createCounter("range.opens", "Ranges opened");
     replayedRecords = createCounter("range.replayed.records", "Log records replayed in recovery");
+    unflushedReplays =
+        createCounter(
+            "range.unflushed.replays", "Replays after which a range opens without a flush");
+    copiedTailBytes =
+        createCounter("range.tail.bytes", "Bytes of replayed records copied to this server's log");
     releasedRanges = createCounter("range.releases", "Ranges released for a move");
     splitRanges = createCounter("range.splits", "Ranges released for a split");
     startedMerges = createCounter("range.merges", "Pairs of ranges closed for a merge");

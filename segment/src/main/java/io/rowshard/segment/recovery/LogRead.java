@@ -6,6 +6,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.RecordFilter;
+import io.rowshard.segment.FencedLog.Records;
 import io.rowshard.segment.FencedLog.ReplayFilter;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplayPage;
@@ -16,21 +17,30 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Collects some ranges' records from the segments of a fenced log. Their size is unknown until they
  * arrive, so whenever they exceed the memory limit, the last range is dropped from the read.
  *
  * <p>A segment that takes three times as long as the median one is also requested from another
- * holder. A fixed timeout would double the work of holders that are all busy.
+ * holder. A fixed timeout would double the work of holders that are all busy, so only a read of one
+ * segment, which has no median, uses one.
  */
 final class LogRead {
+  /** That timeout, as a multiple of {@code lateLogNanos}. It exceeds a load and a cold scan. */
+  private static final int ONLY_SEGMENT_TIMEOUT_FACTOR = 16;
+
   private record Selection(RecordFilter filter, ListMultimap<Integer, ByteBuf> recordsBySegment) {}
 
   private final SegmentContext context;
   private final Peers peers;
   private final PageDecoder decoder;
+
+  /** The segment that holds the committed LSN counts as two, so that no page spans that LSN. */
   private final List<FencedSegment> segments;
+
+  private final long committedLsn;
   private final LongPredicate reserver;
   private final List<Selection> selections = new ArrayList<>();
   private final Set<SegmentRead> runningReads = new LinkedHashSet<>();
@@ -43,6 +53,7 @@ final class LogRead {
       Peers peers,
       PageDecoder decoder,
       List<FencedSegment> segments,
+      long committedLsn,
       List<ReplayFilter> filters,
       LongPredicate reserver) {
     checkArgument(
@@ -56,8 +67,12 @@ final class LogRead {
     this.segments =
         segments.stream()
             .map(segment -> segment.skipGroups(baseLsn))
+            .flatMap(
+                segment ->
+                    Stream.of(segment.limitGroups(committedLsn), segment.skipGroups(committedLsn)))
             .filter(FencedSegment::hasGroups)
             .toList();
+    this.committedLsn = committedLsn;
     this.reserver = reserver;
     this.startNanos = context.getNowNanos();
     for (ReplayFilter filter : filters) {
@@ -70,10 +85,13 @@ final class LogRead {
    * Requests all segments at once, so that a holder has every reader's request before its scan. The
    * newest has the most records and goes first, so that its transfer overlaps the other scans.
    */
-  CompletableFuture<List<List<ByteBuf>>> start() {
+  CompletableFuture<List<Records>> start() {
     List<CompletableFuture<Void>> reads = new ArrayList<>();
     for (int index = segments.size() - 1; index >= 0; index--) {
       reads.add(0, readSegment(index));
+    }
+    if (segments.stream().mapToLong(FencedSegment::fileId).distinct().count() == 1) {
+      scheduleHedges(ONLY_SEGMENT_TIMEOUT_FACTOR * context.config().lateLogNanos());
     }
     return RecoveryBlockedException.awaitAll(reads).thenApply(completed -> takeRecords());
   }
@@ -97,20 +115,30 @@ final class LogRead {
     runningReads.remove(read);
     if (runningReads.size() == (segments.size() + 1) / 2) {
       long elapsedNanos = context.getNowNanos() - startNanos;
-      context
-          .loop()
-          .schedule(
-              2 * (elapsedNanos + context.config().lateLogNanos()),
-              () -> List.copyOf(runningReads).forEach(SegmentRead::addHolder));
+      scheduleHedges(2 * (elapsedNanos + context.config().lateLogNanos()));
     }
   }
 
+  private void scheduleHedges(long delayNanos) {
+    context
+        .loop()
+        .schedule(delayNanos, () -> List.copyOf(runningReads).forEach(SegmentRead::addHolder));
+  }
+
   /** The holders still refer to this object, so it must not keep the records. */
-  private List<List<ByteBuf>> takeRecords() {
-    List<List<ByteBuf>> records =
-        selections.stream().map(each -> List.copyOf(each.recordsBySegment.values())).toList();
+  private List<Records> takeRecords() {
+    List<Records> records = selections.stream().map(this::separateTail).toList();
     selections.clear();
     return records;
+  }
+
+  private Records separateTail(Selection selection) {
+    List<ByteBuf> committed = new ArrayList<>();
+    List<ByteBuf> tail = new ArrayList<>();
+    selection.recordsBySegment.forEach(
+        (index, buffer) ->
+            (segments.get(index).lastLsn() <= committedLsn ? committed : tail).add(buffer));
+    return new Records(committed, tail);
   }
 
   private List<RecordFilter> listFilters() {

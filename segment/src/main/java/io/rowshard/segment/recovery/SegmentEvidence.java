@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Decides the length of an unsealed segment from its replicas' responses to a fence. */
 final class SegmentEvidence {
@@ -22,17 +23,22 @@ final class SegmentEvidence {
    * holder is silent, fails or lacks the file. Only an operator can rule that out.
    */
   static Optional<FenceResponse> decideLength(List<Holder> holders) {
-    List<FenceResponse> responses =
-        holders.stream().map(holder -> holder.response).filter(Objects::nonNull).toList();
     Optional<FenceResponse> authoritative =
-        responses.stream()
+        streamResponses(holders)
             .filter(each -> each.getState() == FenceResponse.State.AUTHORITATIVE)
             .min(BY_LENGTH);
     if (authoritative.isPresent() || !holders.stream().allMatch(SegmentEvidence::hasEvidence)) {
       return authoritative;
     }
-    return Optional.of(
-        responses.stream().max(BY_LENGTH).orElse(FenceResponse.getDefaultInstance()));
+    return Optional.of(findLongest(holders).orElse(FenceResponse.getDefaultInstance()));
+  }
+
+  static Optional<FenceResponse> findLongest(List<Holder> holders) {
+    return streamResponses(holders).max(BY_LENGTH);
+  }
+
+  private static Stream<FenceResponse> streamResponses(List<Holder> holders) {
+    return holders.stream().map(holder -> holder.response).filter(Objects::nonNull);
   }
 
   /**

@@ -75,6 +75,26 @@ final class SegmentFence {
     return result;
   }
 
+  /** Runs {@code listener} after each later outcome of a call. Call {@link #start} first. */
+  void addListener(Runnable listener) {
+    holders.forEach(holder -> holder.addListener(listener));
+  }
+
+  /** Returns groups that the segment is known to hold, although its length may be undecided. */
+  Optional<FencedSegment> findLowerBound() {
+    if (result.isDone() && !result.isCompletedExceptionally()) {
+      return Optional.of(result.join());
+    }
+    return segment.getSealed()
+        ? Optional.empty()
+        : SegmentEvidence.findLongest(holders).map(this::describeSegment);
+  }
+
+  private FencedSegment describeSegment(FenceResponse extent) {
+    return new FencedSegment(
+        segment.getFileId(), extent.getFirstLsn(), extent.getLastLsn(), lengthFixed, holders);
+  }
+
   private void handleOutcome(Holder holder) {
     advanceFence();
     if (holder.response == null && !result.isDone()) {
@@ -88,9 +108,7 @@ final class SegmentFence {
     }
     FenceResponse extent = decideExtent().orElse(null);
     if (extent != null) {
-      FencedSegment fenced =
-          new FencedSegment(
-              segment.getFileId(), extent.getFirstLsn(), extent.getLastLsn(), lengthFixed, holders);
+      FencedSegment fenced = describeSegment(extent);
       if (extent.getLastLsn() <= baseLsn || holders.stream().anyMatch(fenced::isReadableFrom)) {
         countEvidence(extent.getState());
         result.complete(fenced);

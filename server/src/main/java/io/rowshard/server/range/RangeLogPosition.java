@@ -1,8 +1,11 @@
 package io.rowshard.server.range;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.UnflushedReplay;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of one range's log records are in its memtable, in its runs, and in committed manifests.
@@ -25,6 +28,12 @@ public final class RangeLogPosition {
   private long flushedLsn;
   private boolean hasCopiedRecords;
 
+  /** Null unless the oldest memtable holds a replay. */
+  private @Nullable UnflushedReplay unflushedReplay;
+
+  /** Whether the first of {@link #uncoveredLsns} is that of such a memtable. */
+  private boolean isReplayUncovered;
+
   /** Returns a mask with one bit set, for {@link #isWrittenIn}. */
   public static long getRowMask(ByteBuf buffer, int keyOffset, int keyLength) {
     int hash = 0;
@@ -36,13 +45,32 @@ public final class RangeLogPosition {
 
   /** Notes a record of {@code length} bytes, {@code logOffset} bytes from the start of the log. */
   public void addRecord(long lsn, long logOffset, int length, long rowMask) {
+    addMemtableBytes(lsn, logOffset, length);
+    lastGroupRowMask = lsn == lastLsn ? lastGroupRowMask | rowMask : rowMask;
+    lastLsn = lsn;
+  }
+
+  /**
+   * Notes that the first memtable holds {@code byteCount} bytes of replayed records. They count as
+   * records of the open group {@code lsn}, in which the copy of their tail starts.
+   */
+  public void addReplay(UnflushedReplay replay, long lsn, long logOffset, long byteCount) {
+    addMemtableBytes(lsn, logOffset, byteCount);
+    unflushedReplay = replay;
+    isReplayUncovered = true;
+  }
+
+  private void addMemtableBytes(long lsn, long logOffset, long byteCount) {
     if (memtableLogBytes == 0) {
       uncoveredLsns.enqueue(lsn);
       memtableLogOffset = logOffset;
     }
-    memtableLogBytes += length;
-    lastGroupRowMask = lsn == lastLsn ? lastGroupRowMask | rowMask : rowMask;
-    lastLsn = lsn;
+    memtableLogBytes += byteCount;
+  }
+
+  /** Returns the replay that the store's runs lack, which every manifest must name, or null. */
+  public @Nullable UnflushedReplay getUnflushedReplay() {
+    return unflushedReplay;
   }
 
   /** Returns false only if the open group {@code lsn} has no record of a row in {@code rowMask}. */
@@ -91,6 +119,7 @@ public final class RangeLogPosition {
   public void onFlush(long lsn) {
     flushedLsn = lsn;
     hasCopiedRecords = false;
+    unflushedReplay = null;
   }
 
   /**
@@ -104,7 +133,7 @@ public final class RangeLogPosition {
 
   /**
    * Notes that the committed groups above {@code supersededLsn} hold a copy of every pending
-   * record. The originals stay needed until {@link #onManifestCommit} reports that LSN.
+   * record. The originals stay needed until {@link #coverRecords} reports that LSN.
    */
   public void supersedeRecords(long supersededLsn, long copyLogOffset) {
     maxRowBytes.enqueue(0);
@@ -119,11 +148,25 @@ public final class RangeLogPosition {
     return hasCopiedRecords;
   }
 
-  public void onManifestCommit(long manifestFlushedLsn) {
-    while (!uncoveredLsns.isEmpty() && uncoveredLsns.firstLong() <= manifestFlushedLsn) {
-      uncoveredLsns.dequeueLong();
-      frozenRowBytes -= maxRowBytes.dequeueInt();
+  public void onManifestCommit(RangeManifest manifest) {
+    // A replayed memtable may have no record that a flushed LSN could pass.
+    if (isReplayUncovered && !manifest.hasUnflushedReplay()) {
+      isReplayUncovered = false;
+      coverOldestMemtable();
     }
+    coverRecords(manifest.getFlushedLsn());
+  }
+
+  /** Notes that metadata needs none of the range's own records up to {@code lsn}. */
+  public void coverRecords(long lsn) {
+    while (!uncoveredLsns.isEmpty() && uncoveredLsns.firstLong() <= lsn) {
+      coverOldestMemtable();
+    }
+  }
+
+  private void coverOldestMemtable() {
+    uncoveredLsns.dequeueLong();
+    frozenRowBytes -= maxRowBytes.dequeueInt();
   }
 
   /** Returns the lowest LSN that a recovery of this range would need. */

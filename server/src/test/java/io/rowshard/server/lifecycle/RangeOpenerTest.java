@@ -14,6 +14,7 @@ import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.segment.FencedLog;
+import io.rowshard.segment.FencedLog.Records;
 import io.rowshard.segment.LogRecords;
 import io.rowshard.server.FakeStore;
 import io.rowshard.server.ServerMetrics;
@@ -54,17 +55,14 @@ final class RangeOpenerTest {
   private static final int RECORD_BYTES = createRecord(1).readableBytes();
 
   private record LogRead(
-      List<Long> rangeIds, LongPredicate reserver, CompletableFuture<List<List<ByteBuf>>> result) {
+      List<Long> rangeIds, LongPredicate reserver, CompletableFuture<List<Records>> result) {
     void complete() {
       int rangeCount = rangeIds.size();
       while (!reserver.test((long) rangeCount * RECORD_BYTES) && rangeCount > 1) {
         rangeCount--;
       }
       result.complete(
-          rangeIds.stream()
-              .limit(rangeCount)
-              .map(rangeId -> List.of(createRecord(rangeId)))
-              .toList());
+          rangeIds.stream().limit(rangeCount).map(RangeOpenerTest::createTail).toList());
     }
   }
 
@@ -91,6 +89,9 @@ final class RangeOpenerTest {
   private boolean hasMemtableMemory = true;
   private boolean hasPendingRecords;
   private long maxEndLsn = 1;
+  private boolean isFinalized;
+  private final MemoryPool logMemory = new MemoryPool(1 << 20);
+  private final Deque<Runnable> tailCommits = new ArrayDeque<>();
   private final RangeOpener opener =
       new RangeOpener(
           loop,
@@ -99,10 +100,13 @@ final class RangeOpenerTest {
           new ReplayQueue(loop, memory, this::openLog),
           new SessionMemory(loop, sessionPool, metrics.outcomeEvictions),
           new UnflushedReplayPolicy(
+              feature -> isFinalized,
+              logMemory,
               () -> isClusterFull,
               () -> hasMemtableMemory,
               range -> hasPendingRecords,
               logId -> maxEndLsn),
+          (range, log, tail, replayedBytes, onCommitted) -> tailCommits.add(onCommitted),
           this::openStore,
           recoveredRanges::add,
           metrics);
@@ -136,7 +140,7 @@ final class RangeOpenerTest {
   /** A read of a prefix returns one record, and ends at group {@link #PART_COUNT}. */
   private final class FakeFencedLog implements FencedLog {
     @Override
-    public CompletableFuture<List<List<ByteBuf>>> readRecords(
+    public CompletableFuture<List<Records>> readRecords(
         List<ReplayFilter> filters, LongPredicate reserver) {
       return RangeOpenerTest.this.readRecords(filters, reserver);
     }
@@ -155,7 +159,7 @@ final class RangeOpenerTest {
     }
   }
 
-  private CompletableFuture<List<List<ByteBuf>>> readRecords(
+  private CompletableFuture<List<Records>> readRecords(
       List<FencedLog.ReplayFilter> filters, LongPredicate reserver) {
     reads.add(
         new LogRead(
@@ -168,6 +172,10 @@ final class RangeOpenerTest {
   private static Range createRange(long rangeId) {
     return new Range(
         RangeRecord.newBuilder().setRangeId(rangeId).setDataLogId(9).build(), new ClusterMap());
+  }
+
+  private static Records createTail(long rangeId) {
+    return new Records(List.of(), List.of(createRecord(rangeId)));
   }
 
   private static ByteBuf createRecord(long rangeId) {
@@ -195,6 +203,51 @@ final class RangeOpenerTest {
     return ranges;
   }
 
+  @Test
+  void copyOfTheTailReplacesTheFlushAndHoldsNoReplayMemory() {
+    isFinalized = true;
+    store.replay.complete(null);
+    List<Range> ranges = recoverRanges(1);
+
+    completeRead();
+    assertThat(memory.getUsedBytes()).isZero();
+    assertThat(recoveredRanges).isEmpty();
+
+    tailCommits.remove().run();
+    assertThat(recoveredRanges).isEqualTo(ranges);
+    assertThat(store.flushCount).isZero();
+  }
+
+  @Test
+  void tailIsNotCopiedWithoutLogMemory() {
+    store.replay.complete(null);
+    isFinalized = true;
+    logMemory.reserve(logMemory.getLimitBytes() - RECORD_BYTES);
+    recoverRanges(1);
+
+    completeRead();
+
+    assertThat(tailCommits).isEmpty();
+    assertThat(store.flushCount).isOne();
+  }
+
+  /** The operator withdraws the acceptance after a read that may have skipped groups. */
+  @Test
+  void tailIsNotCopiedAfterAReadWithAnAcceptedLoss() {
+    store.replay.complete(null);
+    isFinalized = true;
+    Range range = createRange(1);
+    LogInfo log = LogInfo.newBuilder().setLogId(9).build();
+    opener.recover(List.of(range), List.of(log.toBuilder().addAcceptedSegmentIds(1).build()), 1);
+    runTasks();
+    opener.updateLogs(range, List.of(log));
+
+    completeRead();
+
+    assertThat(tailCommits).isEmpty();
+    assertThat(store.flushCount).isOne();
+  }
+
   private void runTasks() {
     simulation.runFor(Duration.ofSeconds(5));
   }
@@ -210,7 +263,7 @@ final class RangeOpenerTest {
     reads
         .remove()
         .result
-        .complete(ranges.stream().map(range -> List.of(createRecord(range.getId()))).toList());
+        .complete(ranges.stream().map(range -> createTail(range.getId())).toList());
     runTasks();
   }
 

@@ -63,7 +63,7 @@ final class PendingRecordCopierTest {
     assertThat(supersededLsns).containsExactly(3L);
     assertThat(position.getFirstNeededLsn()).isOne();
 
-    position.onManifestCommit(3);
+    position.coverRecords(3);
     assertThat(position.getFirstNeededLsn()).isEqualTo(4);
   }
 

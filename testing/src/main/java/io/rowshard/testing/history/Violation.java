@@ -40,6 +40,8 @@ public record Violation(Kind kind, String description) {
     NO_RECOVERY("P5"),
     /** A file was placed in one rack although another one was available. */
     TOO_FEW_RACKS("I1"),
+    /** A range opened although a replayed record was not synced on three machines. */
+    UNSYNCED_REPLAY("I11"),
     /** A write took effect over 2 s after its delivery timeout. */
     LATE_WRITE("I8"),
     /** Committed metadata breaks a rule of epochs, logs or replica sets. */

@@ -180,6 +180,7 @@ public final class ClusterSimulation {
       runBurst();
     }
     verifyHistory();
+    cluster.waitUntilAbsent(cluster.getMetadata()::findUnflushedReplay, RECOVERY_TIMEOUT);
     if (choices.isChosen(0.3)) {
       verifyIsolation(/* faultCount= */ 1);
     } else if (choices.isChosen(0.5)) {
@@ -272,7 +273,8 @@ public final class ClusterSimulation {
     tableWorkloads.forEach(each -> simulation.await(each.createTable()));
     List<Role> roles = new ArrayList<>(Collections.nCopies(choices.chooseCount(3, 5), Role.WRITER));
     if (faultTypes.contains(FaultType.DELAYED_FENCE)
-        || faultTypes.contains(FaultType.DELAYED_REPLAY)) {
+        || faultTypes.contains(FaultType.DELAYED_REPLAY)
+        || faultTypes.contains(FaultType.DIVERGENT_TAIL)) {
       roles.addAll(Collections.nCopies(3, Role.BLIND_WRITER));
     }
     roles.add(Role.READER);

@@ -40,6 +40,9 @@ final class DiskFaults {
   /** Replicas whose files may exist, but with flipped bits or without their last groups. */
   private final Set<Replica> damagedReplicas = new HashSet<>();
 
+  /** The servers that have ever lost or hidden a whole directory. Not iterated. */
+  private final Set<Node> resetServers = new HashSet<>();
+
   private boolean hasLostServer;
   private int restoreCount;
 
@@ -63,6 +66,13 @@ final class DiskFaults {
     return replicas;
   }
 
+  /** Returns whether a fault may have removed what {@code server} had synced to a log replica. */
+  boolean mayLackSyncedGroups(Node server, long fileId) {
+    return server.isRetired()
+        || resetServers.contains(server)
+        || damagedReplicas.contains(new Replica(fileId, server.getMachine().getHost()));
+  }
+
   /** Returns whether the data, and enough servers to write, would remain without {@code server}. */
   boolean canLoseServer(Node server) {
     return !hasLostServer && canLoseDisk(server);
@@ -79,6 +89,7 @@ final class DiskFaults {
   void eraseDisk(Node server) {
     if (canLoseDisk(server)) {
       schedule.recordFault(FaultType.EMPTY_DISK, server, "");
+      resetServers.add(server);
       schedule.cutPower(server);
       getDisk(server).erase();
     }
@@ -98,6 +109,7 @@ final class DiskFaults {
     return () -> {
       if (canLoseDisk(server)) {
         schedule.recordFault(FaultType.OLD_DISK, server, "");
+        resetServers.add(server);
         schedule.cutPower(server);
         getDisk(server).restore(snapshot);
         restoreCount++;
@@ -183,6 +195,7 @@ final class DiskFaults {
       return false;
     }
     schedule.recordFault(type, server, " duration=" + duration);
+    resetServers.add(server);
     server.getMachine().cutPower();
     hiddenDirectories.put(
         server,

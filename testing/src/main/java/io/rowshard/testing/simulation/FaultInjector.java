@@ -1,6 +1,7 @@
 package io.rowshard.testing.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.simulator.SimulatedDisk;
@@ -45,6 +46,8 @@ final class FaultInjector {
   private final DiskFaults diskFaults;
   private final ClockFaults clockFaults;
   private final RecoveryFaults recoveryFaults;
+  private final TailFaults tailFaults;
+  private final ReplayChecker replayChecker;
   private final CaptureFaults captureFaults;
   private final @Nullable FormerCluster formerCluster;
   private final Map<SimulatedMachine, FrameFault> frameFaults = new HashMap<>();
@@ -68,6 +71,8 @@ final class FaultInjector {
     this.diskFaults = new DiskFaults(cluster, schedule);
     this.clockFaults = new ClockFaults(cluster, schedule, recorder);
     this.recoveryFaults = new RecoveryFaults(cluster, schedule);
+    this.tailFaults = new TailFaults(cluster, schedule, diskFaults, clients);
+    this.replayChecker = new ReplayChecker(cluster, diskFaults);
     this.simulation = cluster.getSimulation();
     this.captureFaults = new CaptureFaults(simulation, schedule);
     this.network = simulation.getNetwork();
@@ -78,10 +83,13 @@ final class FaultInjector {
             recoveryFaults.mustHoldFrame(source, content)
                     || captureFaults.tryHoldFrame(source, content)
                 ? Verdict.HOLD
-                : chooseVerdict(source, target, content.remaining()));
+                : requireNonNullElseGet(
+                    tailFaults.chooseVerdict(source, target, content),
+                    () -> chooseVerdict(source, target, content.remaining())));
     cluster.setDiskListener((machine, operation) -> countDiskOperation(machine));
     cluster.getMetadata().setTransitionListener(this::handleTransition);
     cluster.getMetadata().setFlushListener(this::countFlushCommit);
+    cluster.getMetadata().setManifestListener(this::handleManifest);
   }
 
   int getFaultCount() {
@@ -188,6 +196,10 @@ final class FaultInjector {
           CRASH_IN_RANGE_TRANSITION,
           CRASH_AFTER_FLUSH_COMMIT,
           CRASH_AFTER_READ,
+          DIVERGENT_TAIL,
+          CRASH_IN_TAIL_COPY,
+          DELAYED_FIRST_FLUSH,
+          RESTART_AFTER_SERVER_LOSS,
           SERVER_LOSS,
           EMPTY_DISK,
           OLD_DISK,
@@ -261,6 +273,8 @@ final class FaultInjector {
       case FALSE_SUSPICION -> causeSuspicion(server, duration.plusSeconds(2));
       case DELAYED_FENCE -> suspectWithDelayedFences(server, duration.plusSeconds(3));
       case DELAYED_REPLAY -> crashWithDelayedReplay(server, duration.plusSeconds(3));
+      case DIVERGENT_TAIL, CRASH_IN_TAIL_COPY, DELAYED_FIRST_FLUSH, RESTART_AFTER_SERVER_LOSS ->
+          tailFaults.startFailover(type, server);
       case DELAYED_CAPTURE -> captureFaults.delayCaptures();
       case COORDINATORS_UNREACHABLE ->
           cutOff(server, cluster.getCoordinators(), duration.plusSeconds(3));
@@ -629,6 +643,13 @@ final class FaultInjector {
   private static <K> boolean countDown(Map<K, Integer> counts, K key) {
     counts.computeIfPresent(key, (unused, count) -> count - 1);
     return counts.remove(key, 0);
+  }
+
+  private void handleManifest(RangeRecord previous, RangeRecord range) {
+    if (range.getManifest().hasUnflushedReplay() && previous.getDataEpoch() != range.getEpoch()) {
+      replayChecker.verifyOpen(range);
+    }
+    tailFaults.handleManifest(previous, range);
   }
 
   private void handleTransition(RangeRecord range) {

@@ -56,6 +56,23 @@ public enum FaultType {
    * pending records crash, are suspected, or cannot commit their opens.
    */
   DELAYED_REPLAY,
+  /**
+   * A server's last groups reach one follower, and it loses power. Its successors hear different
+   * followers first, and each crashes soon after it has opened a range without a flush.
+   */
+  DIVERGENT_TAIL,
+  /**
+   * Like {@link #DIVERGENT_TAIL}, but a successor loses power while it cannot sync the tail's copy
+   * or commit the open, or during either.
+   */
+  CRASH_IN_TAIL_COPY,
+  /**
+   * After such a failover, a range with an unflushed replay is moved, split or flushed, or its
+   * flush is held. Its owner crashes, often just after it has committed another manifest.
+   */
+  DELAYED_FIRST_FLUSH,
+  /** A server is lost, and all others lose power once a range has opened without a flush. */
+  RESTART_AFTER_SERVER_LOSS,
   /** Some owners receive the requests of each snapshot late. */
   DELAYED_CAPTURE,
   /** A server cannot reach the coordinators, but everyone else reaches it. */

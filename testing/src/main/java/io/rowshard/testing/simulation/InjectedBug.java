@@ -5,6 +5,7 @@ import static io.rowshard.testing.bytecode.Rewrite.replaceBody;
 import static io.rowshard.testing.bytecode.Rewrite.replaceUses;
 
 import io.rowshard.testing.bytecode.Rewrite;
+import java.util.List;
 
 /** Deliberate defects, each of which some seed must fail on. They prove that the checks work. */
 enum InjectedBug {
@@ -32,6 +33,23 @@ enum InjectedBug {
   PENDING_RECORD_ACKNOWLEDGES_UNKNOWN,
   FLUSH_PASSES_PENDING_RECORD,
   RELEASE_WITH_PENDING_RECORDS,
+  /** A range opens without a copy, and the next owner replays the whole closed log. */
+  TAIL_NOT_COPIED,
+  /** The next owner replays both the closed log's tail and its copy. */
+  TAIL_NOT_CAPPED,
+  /** The copy has the new epoch, so the next owner replays it after the pending records. */
+  TAIL_IN_LOG_ORDER,
+  /** The copy lacks the last record, as a second read of the log might. */
+  TAIL_FROM_SECOND_READ,
+  OPEN_BEFORE_TAIL_SYNC,
+  SERVE_BEFORE_OPEN_COMMIT,
+  /** Only the manifest of the open names the replay, so the next compaction's commit drops it. */
+  MERGE_CUTS_CHAIN,
+  /** A move, split or snapshot does not flush a replay that no record has followed. */
+  REPLAY_NOT_DIRTY,
+  REPLAY_NEVER_FLUSHED,
+  TAIL_COPY_RELEASED,
+  CAPPED_LOG_NEEDS_EVIDENCE,
   FILE_IN_ONE_RACK,
   MISPLACED_FILES_NOT_REPORTED,
   RESTARTED_REPLICA_TRUSTED,
@@ -90,7 +108,23 @@ enum InjectedBug {
   MISSING_REPLICA_IS_EVIDENCE,
   MISSING_REPLICAS_NOT_REPORTED;
 
-  Rewrite createRewrite() {
+  /** Returns the edits that make up this bug. */
+  List<Rewrite> createRewrites() {
+    return switch (this) {
+      case TAIL_NOT_COPIED -> List.of(createRewrite(), TAIL_NOT_CAPPED.createRewrite());
+      // The owner keeps its log, so that the bug loses data and aborts no server.
+      case MERGE_CUTS_CHAIN ->
+          List.of(
+              createRewrite(),
+              prependCode(
+                  "server.range.RangeLogPosition",
+                  "onManifestCommit",
+                  "if (unflushedReplay != null) return;"));
+      default -> List.of(createRewrite());
+    };
+  }
+
+  private Rewrite createRewrite() {
     return switch (this) {
       case NO_LOG_SYNC ->
           replaceUses(
@@ -147,6 +181,44 @@ enum InjectedBug {
       case RELEASE_WITH_PENDING_RECORDS ->
           replaceUses(
               "server.lifecycle.RangeReleaser", "releaseRange", "hasRecords", "$_ = false;");
+      case TAIL_NOT_COPIED ->
+          prependCode(
+              "server.write.TailCopier", "copyTail", "$3 = java.util.Collections.emptyList();");
+      case TAIL_NOT_CAPPED ->
+          replaceUses("server.lifecycle.RangeHost", "findClosedLog", "isPresent", "$_ = false;");
+      case TAIL_IN_LOG_ORDER -> changeTail("copy.setInt(offset + 12, $1.getEpoch());");
+      case TAIL_FROM_SECOND_READ ->
+          changeTail("if (index == $3.size() - 1 && next == end) copy.writerIndex(offset);");
+      case OPEN_BEFORE_TAIL_SYNC ->
+          replaceUses(
+              "server.write.TailCopier",
+              "copyTail",
+              "holdForAllRecords",
+              "$0.appendGroup(); $1.onCommit();");
+      case SERVE_BEFORE_OPEN_COMMIT ->
+          replaceUses(
+              "server.lifecycle.RangeHost",
+              "commitOpen",
+              "commitRange",
+              "$proceed($$); if ($1.getLogPosition().getUnflushedReplay() != null) applyPendingRecords($1);");
+      case MERGE_CUTS_CHAIN ->
+          replaceUses(
+              "server.lifecycle.MetadataCommitter",
+              "createManifest",
+              "getUnflushedReplay",
+              "$_ = range.isReadable() ? null : $proceed();");
+      case REPLAY_NOT_DIRTY ->
+          replaceUses(
+              "server.write.Flusher",
+              "addOpenedRange",
+              "getMemtableLogBytes",
+              "$_ = $0.getLastLsn() == 0L ? 0L : $proceed();");
+      case REPLAY_NEVER_FLUSHED ->
+          replaceBody("server.lifecycle.ReplayFlusher", "requestFlushes", "{}");
+      case TAIL_COPY_RELEASED ->
+          prependCode("server.range.RangeLogPosition", "addReplay", "$2 = $2 + 1L;");
+      case CAPPED_LOG_NEEDS_EVIDENCE ->
+          replaceBody("segment.recovery.LogRecovery", "hasKnownEnd", "return false;");
       case FILE_IN_ONE_RACK ->
           replaceBody("protocol.cluster.Topology", "getMinRackCount", "return 1;");
       case MISPLACED_FILES_NOT_REPORTED ->
@@ -348,6 +420,30 @@ enum InjectedBug {
         }
         """
             .formatted(serverCount));
+  }
+
+  /** Runs {@code code} for the record from {@code offset} to {@code next} of each {@code copy}. */
+  private static Rewrite changeTail(String code) {
+    return prependCode(
+        "server.write.TailCopier",
+        "copyTail",
+        """
+        {
+          java.util.List copies = new java.util.ArrayList();
+          for (int index = 0; index < $3.size(); index++) {
+            io.netty.buffer.ByteBuf copy = io.netty.buffer.Unpooled.copiedBuffer((io.netty.buffer.ByteBuf) $3.get(index));
+            int end = copy.writerIndex();
+            for (int offset = 0; offset < end; ) {
+              int next = offset + copy.getInt(offset);
+              %s
+              offset = next;
+            }
+            if (copy.isReadable()) copies.add(copy);
+          }
+          $3 = copies;
+        }
+        """
+            .formatted(code));
   }
 
   private static Rewrite fenceOnly(String subListBounds) {

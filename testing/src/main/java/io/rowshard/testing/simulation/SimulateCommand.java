@@ -100,7 +100,7 @@ public final class SimulateCommand implements Callable<Integer> {
           "--count=%d and --threads=%d must be at least 1".formatted(seedCount, threadCount));
     }
     configureLogging(isTracing);
-    SeedRunner runner = SeedRunner.create(bug == null ? List.of() : List.of(bug.createRewrite()));
+    SeedRunner runner = SeedRunner.create(bug == null ? List.of() : bug.createRewrites());
     long startNanos = System.nanoTime();
     ExecutorService pool =
         Executors.newFixedThreadPool(

@@ -6,6 +6,8 @@ import io.rowshard.client.ClientConfig;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.cluster.LogChain;
 import io.rowshard.segment.peer.SegmentMethods;
 import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -14,15 +16,23 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A declaration restarts a fence, and the outdated fence ends after the restarted one. Only the
  * declared holders have the last append, so the two can find different ends of the log. Stopped
  * processes refuse connections, so only the outdated fence waits for them. Durations are virtual.
  */
-@ForEachSeed
+@Execution(ExecutionMode.CONCURRENT)
+@ParameterizedClass(name = "seed={0} version={1}")
+@MethodSource("listClusters")
 class FenceRestartScenarioTest {
   /** Exceeds the timeout of a fence. */
   private static final Duration FENCE_WAIT = Duration.ofSeconds(10);
@@ -34,8 +44,17 @@ class FenceRestartScenarioTest {
   private final Node rolledBackFollower;
   private final AsyncAdmin admin;
 
-  FenceRestartScenarioTest(long seed) {
-    scenario = new Scenario(seed, Collections.nCopies(3, ""));
+  /** In version 1 the held flush keeps the range from opening, and later it keeps its chain. */
+  static Stream<Arguments> listClusters() {
+    return Scenario.getSeeds()
+        .boxed()
+        .flatMap(seed -> Stream.of(ClusterVersion.values()).map(each -> Arguments.of(seed, each)));
+  }
+
+  FenceRestartScenarioTest(long seed, ClusterVersion version) {
+    scenario =
+        new Scenario(
+            seed, Collections.nCopies(3, ""), server -> {}, /* isBalancing= */ false, version);
     simulation = scenario.simulation;
     firstOwner = scenario.getOwner();
     List<Node> followers =
@@ -112,9 +131,10 @@ class FenceRestartScenarioTest {
   private void completeOutdatedFence() {
     stoppedFollower.start();
     simulation.runFor(Duration.ofSeconds(2));
+    assertThat(LogChain.listEarlierLogIds(scenario.getRange())).as("the closed logs").isNotEmpty();
     assertThat(scenario.cluster.getMetadata().isOpen(scenario.getRange()))
         .as("whether the range is open")
-        .isFalse();
+        .isEqualTo(scenario.cluster.isFinalized());
   }
 
   private void releaseFlush() {

@@ -8,8 +8,11 @@ import static io.rowshard.testing.simulation.FaultType.COORDINATORS_UNREACHABLE;
 import static io.rowshard.testing.simulation.FaultType.COORDINATOR_CRASH;
 import static io.rowshard.testing.simulation.FaultType.CRASH_AFTER_FLUSH_COMMIT;
 import static io.rowshard.testing.simulation.FaultType.CRASH_AFTER_READ;
+import static io.rowshard.testing.simulation.FaultType.CRASH_IN_TAIL_COPY;
 import static io.rowshard.testing.simulation.FaultType.DELAYED_CAPTURE;
+import static io.rowshard.testing.simulation.FaultType.DELAYED_FIRST_FLUSH;
 import static io.rowshard.testing.simulation.FaultType.DELAYED_REPLAY;
+import static io.rowshard.testing.simulation.FaultType.DIVERGENT_TAIL;
 import static io.rowshard.testing.simulation.FaultType.EMPTY_DISK;
 import static io.rowshard.testing.simulation.FaultType.FALSE_SUSPICION;
 import static io.rowshard.testing.simulation.FaultType.FOREIGN_CLIENT;
@@ -70,7 +73,7 @@ final class InjectedBugTest {
   @ParameterizedTest
   @MethodSource("listBugsOfRandomSeeds")
   void simulationCatchesBug(InjectedBug bug) throws IOException {
-    SeedRunner runner = SeedRunner.create(List.of(bug.createRewrite()));
+    SeedRunner runner = SeedRunner.create(bug.createRewrites());
     List<FaultType> faults = getExposingFaults(bug);
     Set<Kind> expectedKinds = getExpectedViolations(bug);
     LongPredicate catchesBug =
@@ -128,8 +131,7 @@ final class InjectedBugTest {
   void scenarioCatchesBug(InjectedBug bug) throws NoSuchMethodException {
     ScenarioTest scenario = requireNonNull(findExposingScenario(bug));
     Class<?> copy =
-        new RewritingClassLoader(List.of(bug.createRewrite()), List.of())
-            .loadCopy(scenario.testClass());
+        new RewritingClassLoader(bug.createRewrites(), List.of()).loadCopy(scenario.testClass());
     Constructor<?> constructor = copy.getDeclaredConstructor(long.class);
     constructor.setAccessible(true);
     Method test = copy.getDeclaredMethod(scenario.methodName());
@@ -155,7 +157,16 @@ final class InjectedBugTest {
   private static @Nullable ScenarioTest findExposingScenario(InjectedBug bug) {
     Class<?> pending = PendingWriteScenarioTest.class;
     Class<?> merge = RangeMergeScenarioTest.class;
+    Class<?> replay = UnflushedReplayScenarioTest.class;
     return switch (bug) {
+      case REPLAY_NEVER_FLUSHED ->
+          new ScenarioTest(
+              replay, "idleRangeFlushesItsReplayAndReleasesTheClosedLog", "the closed log");
+      case MERGE_CUTS_CHAIN -> new ScenarioTest(replay, "manifestOfARepairKeepsTheReplay");
+      case TAIL_COPY_RELEASED -> new ScenarioTest(replay, "logKeepsTheCopyWhileOtherRangesFlush");
+      case CAPPED_LOG_NEEDS_EVIDENCE ->
+          new ScenarioTest(
+              replay, "restartAfterTheLossOfAServerNeedsNoOperator", "the write after the restart");
       case NO_FENCE_WAIT, ONLY_FIRST_LOG_FENCED ->
           new ScenarioTest(pending, "lastLogOfTheChainIsFenced");
       case FENCED_LSN_NOT_RECORDED ->
@@ -238,6 +249,11 @@ final class InjectedBugTest {
       case TOMBSTONES_DROPPED_EARLY ->
           Set.of(Kind.LOST_WRITE, Kind.STALE_READ, Kind.NOT_LINEARIZABLE);
       case PENDING_LOGS_NOT_REPLAYED, PENDING_RECORDS_NOT_APPLIED -> Set.of(Kind.LOST_WRITE);
+      case TAIL_NOT_COPIED, TAIL_IN_LOG_ORDER, TAIL_FROM_SECOND_READ, SERVE_BEFORE_OPEN_COMMIT ->
+          Set.of(Kind.LOST_WRITE, Kind.NOT_LINEARIZABLE);
+      case TAIL_NOT_CAPPED -> Set.of(Kind.DUPLICATE_EFFECT, Kind.NOT_LINEARIZABLE);
+      case REPLAY_NOT_DIRTY -> Set.of(Kind.INVALID_METADATA, Kind.INCONSISTENT_CUT);
+      case OPEN_BEFORE_TAIL_SYNC -> Set.of(Kind.UNSYNCED_REPLAY);
       case PENDING_RECORD_ACKNOWLEDGES_UNKNOWN -> Set.of(Kind.NOT_APPLIED_VISIBLE);
       case READ_OF_OPEN_GROUP -> Set.of(Kind.STALE_READ, Kind.NOT_LINEARIZABLE);
       case INTERVAL_EXCLUDES_LAST_KEY -> Set.of(Kind.LOST_WRITE, Kind.STALE_READ);
@@ -304,6 +320,10 @@ final class InjectedBugTest {
       case APPEND_AFTER_FINAL_RECORD -> List.of(CLEAN_STOP);
       case PENDING_LOGS_NOT_REPLAYED, PENDING_RECORDS_NOT_APPLIED -> List.of(DELAYED_REPLAY);
       case PENDING_RECORD_ACKNOWLEDGES_UNKNOWN -> List.of(DELAYED_REPLAY, FRAME_LOSS);
+      case TAIL_NOT_COPIED, TAIL_NOT_CAPPED, TAIL_IN_LOG_ORDER, TAIL_FROM_SECOND_READ ->
+          List.of(DIVERGENT_TAIL);
+      case OPEN_BEFORE_TAIL_SYNC, SERVE_BEFORE_OPEN_COMMIT -> List.of(CRASH_IN_TAIL_COPY);
+      case REPLAY_NOT_DIRTY -> List.of(DELAYED_FIRST_FLUSH);
       case SNAPSHOT_WITHOUT_HOLD -> List.of(DELAYED_CAPTURE);
       case NO_FENCE -> List.of(FALSE_SUSPICION);
       case FUTURE_TIMESTAMPS, SLOW_SERVER_FILLS_BUFFER -> List.of(CLIENT_CLOSE);

@@ -30,7 +30,11 @@ class InterruptionScenarioTest {
     FLUSH,
     MOVE,
     SPLIT,
+    /** A recovery that copies the tail. */
     RECOVERY,
+    /** The same, and then the flush that ends the need for the closed log. */
+    RECOVERY_AND_FIRST_FLUSH,
+    RECOVERY_OF_LONG_TAIL,
     /** A recovery whose flush waits until a put is saved. */
     PENDING_WRITE
   }
@@ -58,6 +62,9 @@ class InterruptionScenarioTest {
     "SPLIT, COORDINATOR",
     "RECOVERY, NEW_OWNER",
     "RECOVERY, COORDINATOR",
+    "RECOVERY_AND_FIRST_FLUSH, NEW_OWNER",
+    "RECOVERY_OF_LONG_TAIL, NEW_OWNER",
+    "RECOVERY_OF_LONG_TAIL, COORDINATOR",
     "PENDING_WRITE, NEW_OWNER",
     "PENDING_WRITE, COORDINATOR"
   })
@@ -192,7 +199,18 @@ class InterruptionScenarioTest {
         case MOVE -> simulation.await(scenario.startMove(scenario.findOtherServer()));
         case SPLIT -> simulation.await(scenario.startSplit());
         case RECOVERY -> scenario.getOwner().kill();
+        case RECOVERY_AND_FIRST_FLUSH -> {
+          scenario.getOwner().kill();
+          scenario.readRow();
+          simulation.await(scenario.getAdmin().flushTable(TABLE));
+          simulation.runUntil(() -> !scenario.getRange().getManifest().hasUnflushedReplay());
+        }
+        case RECOVERY_OF_LONG_TAIL -> {
+          scenario.saveLongTail();
+          scenario.getOwner().kill();
+        }
         case PENDING_WRITE -> {
+          scenario.saveLongTail();
           isHoldingFlushes = true;
           scenario.getOwner().kill();
           expectedValue = "pending";

@@ -52,7 +52,8 @@ class OwnershipScenarioTest {
   }
 
   @Test
-  void recoveredRowsAreInRunWhenRangeOpens() {
+  void recoveredRowsAreInRunWhenRangeOpensWithoutACopy() {
+    scenario.saveLongTail();
     List<RangeRecord> opens = new ArrayList<>();
     scenario
         .cluster

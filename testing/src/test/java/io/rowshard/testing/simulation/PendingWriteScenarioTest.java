@@ -156,7 +156,8 @@ class PendingWriteScenarioTest {
     scenario.flushTable();
     simulation.await(scenario.observer.write(createAppend("unflushed")));
     jumpClocks(Duration.ofMinutes(-2));
-    holdFlushes();
+    scenario.saveLongTail(scenario.observer); // The floor would refuse a new client's deadline.
+    holdFrames(SegmentMethods.WRITE_RUN.id());
     killOwner();
     simulation.runFor(Duration.ofSeconds(1));
 
@@ -391,6 +392,11 @@ class PendingWriteScenarioTest {
     holdFrames(SegmentMethods.READ_SEGMENT.id());
     killOwner();
     Node owner = scenario.getOwner();
+    owner
+        .getMachine()
+        .getDisk()
+        .setInterceptor(
+            (operation, name) -> operation == Operation.READ && ReplicaFiles.isLogReplica(name));
     scenario.save(createPut("pending"));
     simulation.await(scenario.getAdmin().createTable("other", List.of()));
     simulation.await(
@@ -402,6 +408,7 @@ class PendingWriteScenarioTest {
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(scenario.cluster.getMetadata().isOpen(scenario.getRange())).isFalse();
 
+    owner.getMachine().getDisk().setInterceptor(null);
     killOwner();
     releaseFrames();
 
@@ -560,6 +567,9 @@ class PendingWriteScenarioTest {
   }
 
   private void holdFlushesAndFences(int logId) {
+    if (scenario.cluster.getMetadata().isOpen(scenario.getRange())) {
+      scenario.saveLongTail();
+    }
     scenario.network.setFrameFilter(
         (source, target, content) -> {
           int methodId = Scenario.getMethodId(content);

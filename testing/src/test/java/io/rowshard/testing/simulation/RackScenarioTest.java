@@ -9,6 +9,7 @@ import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.node.http.StatusReport;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.segment.SegmentConfig;
@@ -160,16 +161,28 @@ class RackScenarioTest {
     verifyEvictionBesideIdleServers(LastingFault.FAILED_DISK);
   }
 
+  /** The range opens without a flush, and its log then reports the rack. */
+  @Test
+  void rangeRecoversFromASecondRackWhoseDisksAllFail() {
+    verifyRecoveryFromFailedSecondRack(ClusterVersion.LATEST);
+  }
+
   @Test
   @ExpectedToFail(
       value = "Only a log reports an unusable rack, and a recovery's flush does not",
       withExceptions = MultipleFailuresError.class)
-  void rangeRecoversFromASecondRackWhoseDisksAllFail() {
+  void rangeThatMustFlushRecoversFromASecondRackWhoseDisksAllFail() {
+    verifyRecoveryFromFailedSecondRack(ClusterVersion.V1);
+  }
+
+  private void verifyRecoveryFromFailedSecondRack(ClusterVersion version) {
     Scenario scenario =
         new Scenario(
             seed,
             List.of("a", "a", "a", "a", "b", "b"),
-            server -> server.segment(SegmentConfig.builder().build()));
+            server -> server.segment(SegmentConfig.builder().build()),
+            /* isBalancing= */ false,
+            version);
     List<Node> secondRack = scenario.cluster.getServers().subList(4, 6);
     scenario.simulation.await(scenario.startMove(secondRack.get(0)));
     scenario.save(Scenario.createIncrement(1));

@@ -81,9 +81,17 @@ final class SaturationScenarioTest {
 
   @Test
   @ExpectedToFail(
-      value = "Busy servers replay their logs too slowly for the delivery timeout",
+      value = "The backlog of a restart makes busy servers abandon segments and time out",
       withExceptions = MultipleFailuresError.class)
   void restartOfAllBusyNodesFailsNoWrite() {
+    // About half of all clusters pass, so one would not show the issue reliably.
+    restartAllBusyNodes();
+    for (int index = 1; index < 10; index++) {
+      new SaturationScenarioTest(simulation.getSeed() + 1_000L * index).restartAllBusyNodes();
+    }
+  }
+
+  private void restartAllBusyNodes() {
     limitCpus(BYTE_COST.multipliedBy(3).dividedBy(2));
     assertThat(awaitHealthyLatency(startLoad(Duration.ofSeconds(30)))).isLessThan(MAX_LATENCY);
 

@@ -231,6 +231,19 @@ final class Scenario {
     return servers.get((servers.indexOf(getOwner()) + 1) % servers.size());
   }
 
+  /**
+   * Saves more than a new owner copies to its log with the default memory. If the owner fails
+   * before its next commit, the range then opens only after a flush.
+   */
+  void saveLongTail() {
+    saveLongTail(addClient("tail-writer-" + simulation.getMachines().size(), DELIVERY_TIMEOUT));
+  }
+
+  void saveLongTail(ClientCore writer) {
+    simulation.await(
+        writer.write(new Put(TABLE, toBytes("filler")).add("value", new byte[33_000])));
+  }
+
   void flushTable() {
     simulation.await(getAdmin().flushTable(TABLE));
     simulation.runFor(Duration.ofSeconds(2)); // The manifest is committed.

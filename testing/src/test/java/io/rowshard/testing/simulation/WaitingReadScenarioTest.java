@@ -49,6 +49,7 @@ final class WaitingReadScenarioTest {
   /** One request is lost with its connection, one has the old epoch, and one the new epoch. */
   @Test
   void restartOfTheClusterCostsAtMostThreeRequestsPerRead() {
+    scenario.saveLongTail();
     List<Node> nodes = scenario.cluster.getNodes();
     nodes.forEach(node -> node.getMachine().cutPower());
     CompletableFuture<Void> reads = startReads(scenario.client, READ_COUNT);
@@ -122,6 +123,7 @@ final class WaitingReadScenarioTest {
 
   /** Fails the range over to a server that cannot flush its replay. */
   private void stallRecovery() {
+    scenario.saveLongTail();
     holdFrames(SegmentMethods.WRITE_RUN.id());
     Node owner = scenario.getOwner();
     owner.kill();
