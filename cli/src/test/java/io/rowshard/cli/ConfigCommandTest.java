@@ -44,7 +44,7 @@ final class ConfigCommandTest {
     CommandResult result = CommandResult.runCommand("config", "set", "silence-timeout=1ms");
 
     assertThat(result.exitCode()).isNotZero();
-    assertThat(result.error()).contains("silence-timeout=1ms: must be from 500ms to 1h");
+    assertThat(result.error()).contains("silence-timeout=1ms: must be from 200ms to 1h");
   }
 
   /** Omits the line that reports a server's start, which appears at every level. */

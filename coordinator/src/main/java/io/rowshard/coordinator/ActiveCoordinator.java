@@ -120,7 +120,15 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             new MetadataReplication(config.coordinators(), term, metadata, committer));
     drainer = new Drainer(metadata, assigner);
     healthMonitor =
-        new HealthMonitor(loop, config, metadata, committer, metrics, assigner, drainer);
+        new HealthMonitor(
+            loop,
+            config,
+            metadata,
+            committer,
+            metrics,
+            assigner,
+            failureDetector,
+            openFailurePolicy);
     balancer = new Balancer(loop, config, metadata, assigner);
     admissions = new ServerAdmissions(metadata, committer, term, failureDetector);
     membership =
@@ -132,7 +140,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             openFailurePolicy,
             expiryTime,
             replicas,
-            admissions);
+            admissions,
+            healthMonitor::getSlowServerIds);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
     purges = new PurgeService(loop, metadata, committer, channelFactory);
     commits = new CommitService(metadata, committer, assigner, snapshots, replicas, metrics);
@@ -176,6 +185,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     admissions.advanceAdmissions();
     assigner.cancelStaleMoves();
     drainer.drainServers();
+    balancer.shedLoad();
     if (snapshots.allowsBalancing()) {
       balancer.balanceIfDue();
     }
@@ -203,7 +213,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
 
   private void evaluateHealth() {
     registrations.runDueRegistrations();
-    healthMonitor.evaluateServers(openFailurePolicy.removeResolvedFailures());
+    healthMonitor.evaluateServers();
     committer.scheduleBatch();
   }
 

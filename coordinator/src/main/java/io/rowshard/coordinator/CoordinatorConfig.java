@@ -23,13 +23,14 @@ import java.util.List;
  * @param evictionEnabled whether a dead, silent or slow server loses its ranges, or any server a
  *     range that it cannot open
  * @param balancingEnabled whether ranges move to even out count, load and disk use
- * @param silenceTimeoutNanos how long a server may send no heartbeat
+ * @param silenceTimeoutNanos how long a server may at least send no heartbeat; one with long gaps
+ *     between heartbeats has longer
  * @param stallTimeoutNanos how long its log or event loop may stall, unless {@code
  *     silenceTimeoutNanos} is longer
  * @param startupGraceNanos how long servers may take to return after the whole cluster was down
  * @param serverRetryCycleNanos how long a server may take to call every coordinator; an election
  *     without all coordinators waits this long after a start
- * @param slowTimeoutNanos how long a server may be slow before its ranges move
+ * @param slowTimeoutNanos how long a server may be slow before its ranges begin to move
  * @param quarantineNanos how long a server that was silent or slow receives no range; each
  *     repetition doubles it
  * @param openTimeoutNanos how long an owner may fail to open a range before it moves; each move
@@ -95,12 +96,12 @@ public record CoordinatorConfig(
         .initialClusterVersion(ClusterVersion.LATEST)
         .evictionEnabled(true)
         .balancingEnabled(true)
-        .silenceTimeoutNanos(MILLISECONDS.toNanos(600))
+        .silenceTimeoutNanos(MILLISECONDS.toNanos(200))
         .stallTimeoutNanos(MILLISECONDS.toNanos(1500))
         .startupGraceNanos(SECONDS.toNanos(10))
         // A server waits up to 2 s for a coordinator that is silent.
         .serverRetryCycleNanos(MILLISECONDS.toNanos(2500))
-        .slowTimeoutNanos(SECONDS.toNanos(10))
+        .slowTimeoutNanos(SECONDS.toNanos(2))
         .quarantineNanos(SECONDS.toNanos(10))
         // An attempt that times out takes 5 s, and heartbeats report it with jitter. With an equal
         // timeout, chance would decide whether the second or the third failure moves the range.

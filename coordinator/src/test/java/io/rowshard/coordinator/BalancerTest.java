@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rowshard.protocol.proto.RangeLoad;
 import io.rowshard.protocol.proto.RangeRecord;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -84,13 +85,40 @@ class BalancerTest {
   }
 
   @Test
-  void singleBusyRangeStaysOnItsServer() {
+  void singleBusyRangeStaysOnItsServerAndTheOthersLeave() {
     ControlPlane cluster = new ControlPlane(6, 120);
     long busyId = cluster.getFirstRangeId(0);
     for (ModelServer server : cluster.servers) {
       server.loadModel =
           range ->
               RangeLoad.newBuilder().setRowsPerSecond(range.getRangeId() == busyId ? 50_000 : 30);
+    }
+    cluster.runForSeconds(15);
+    assertThat(cluster.servers.get(0).getRanges())
+        .extracting(RangeRecord::getRangeId)
+        .containsExactly(busyId);
+    cluster.runForSeconds(300);
+    assertThat(cluster.getCount("moves")).isEqualTo(19);
+  }
+
+  @Test
+  void idleRangesSpreadBesideAServerWithABusyRange() {
+    ControlPlane cluster = new ControlPlane(4, 120);
+    long busyId = cluster.getFirstRangeId(0);
+    cluster.servers.get(0).loadModel =
+        range -> RangeLoad.newBuilder().setRowsPerSecond(range.getRangeId() == busyId ? 50_000 : 0);
+    cluster.runForSeconds(20);
+    cluster.addServer();
+    cluster.runForSeconds(40);
+    assertThat(cluster.countOpenRanges()).containsOnly(24);
+  }
+
+  @Test
+  void fluctuatingLoadMovesNoRange() {
+    ControlPlane cluster = new ControlPlane(12, 600);
+    SplittableRandom random = new SplittableRandom(1);
+    for (ModelServer server : cluster.servers) {
+      server.loadModel = range -> RangeLoad.newBuilder().setRowsPerSecond(random.nextInt(200));
     }
     cluster.runForSeconds(300);
     assertThat(cluster.getCount("moves")).isZero();

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -45,6 +46,7 @@ public final class ControlPlane {
   private final MeterRegistry registry = new SimpleMeterRegistry();
   private final Coordinator[] coordinators = new Coordinator[COORDINATOR_COUNT];
   private final UnaryOperator<CoordinatorConfig.Builder> overrides;
+  private final IntFunction<String> racks;
   private final List<Address> addresses;
   private final CoordinatorCaller caller;
 
@@ -57,6 +59,16 @@ public final class ControlPlane {
    */
   ControlPlane(
       int serverCount, int rangeCount, UnaryOperator<CoordinatorConfig.Builder> overrides) {
+    this(serverCount, rangeCount, overrides, index -> "");
+  }
+
+  /** {@code racks} maps a server's index to its rack. */
+  ControlPlane(
+      int serverCount,
+      int rangeCount,
+      UnaryOperator<CoordinatorConfig.Builder> overrides,
+      IntFunction<String> racks) {
+    this.racks = racks;
     this.overrides = overrides;
     IntStream.range(0, COORDINATOR_COUNT)
         .forEach(index -> coordinatorMachines.add(simulation.addMachine("coordinator-" + index)));
@@ -115,6 +127,7 @@ public final class ControlPlane {
     SimulatedProcess process = machine.startProcess();
     ModelServer server =
         new ModelServer(process, process.getNetwork(), machine.getAddress(PORT), addresses);
+    server.rack = racks.apply(index);
     servers.set(index, server);
     process.execute(server::register);
     return server;

@@ -15,9 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Times are virtual, so they are exact and independent of the machine. */
 class FailureDetectionTest {
@@ -69,8 +68,44 @@ class FailureDetectionTest {
   }
 
   @Test
+  void silenceTimeoutFallsToItsMinimumWhileHeartbeatsAreRegular() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.runForSeconds(120);
+    cluster.serverMachines.get(0).cutPower();
+    cluster.runForSeconds(0.1);
+    assertThat(cluster.getCount("evictions")).isZero();
+    cluster.runForSeconds(0.15);
+    assertThat(cluster.getCount("evictions")).isOne();
+  }
+
+  /** With three of eight, pauses are common enough to lengthen the other servers' timeouts too. */
+  @ParameterizedTest
+  @CsvSource({"1, 0, 0", "1, 7, 1", "3, 7, 0"})
+  void pausesLengthenTheSilenceTimeout(int pausingCount, int lastIndex, int expectedCount) {
+    ControlPlane cluster = new ControlPlane(8, 80);
+    cluster.runForSeconds(10);
+    for (int round = 0; round < 12; round++) {
+      for (int index = 0; index < pausingCount; index++) {
+        pauseServer(cluster, index, 0.25);
+      }
+      cluster.runForSeconds(10);
+    }
+    assertThat(cluster.getCount("evictions")).isZero();
+
+    pauseServer(cluster, lastIndex, 0.45);
+
+    assertThat(cluster.getCount("evictions")).isEqualTo(expectedCount);
+  }
+
+  private static void pauseServer(ControlPlane cluster, int index, double seconds) {
+    cluster.getServerProcess(index).pause();
+    cluster.runForSeconds(seconds);
+    cluster.getServerProcess(index).resume();
+  }
+
+  @Test
   void crashAfterAFailedProbeEndsTheLongerTimeout() {
-    ControlPlane cluster = new ControlPlane(12, 60);
+    ControlPlane cluster = new ControlPlane(12, 132);
     cluster.getServerProcess(0).kill();
     cluster.runForSeconds(1);
     cluster.serverMachines.get(1).cutPower();
@@ -141,13 +176,24 @@ class FailureDetectionTest {
 
   @Test
   void serverThatFallsSilentDuringRecoveriesGetsLongerTimeout() {
-    ControlPlane cluster = new ControlPlane(12, 60);
+    ControlPlane cluster = new ControlPlane(12, 132);
     cluster.getServerProcess(0).kill();
     cluster.runForSeconds(1);
     cluster.getServerProcess(1).pause();
     cluster.runForSeconds(5);
     assertThat(cluster.getCount("evictions")).isOne();
     cluster.runForSeconds(2);
+    assertThat(cluster.getCount("evictions")).isEqualTo(2);
+  }
+
+  @Test
+  void fewRecoveriesDoNotLengthenTheTimeout() {
+    ControlPlane cluster = new ControlPlane(30, 3000);
+    cluster.runForSeconds(10);
+    cluster.getServerProcess(0).kill();
+    cluster.runForSeconds(1);
+    cluster.getServerProcess(1).pause();
+    cluster.runForSeconds(0.65);
     assertThat(cluster.getCount("evictions")).isEqualTo(2);
   }
 
@@ -233,15 +279,15 @@ class FailureDetectionTest {
     ModelServer target = cluster.servers.get(0);
     List<Integer> holderIds = List.of(target.getServerId(), cluster.servers.get(2).getServerId());
     List.copyOf(target.getRanges()).forEach(range -> target.addRun(range.getRangeId(), holderIds));
-    cluster.servers.forEach(server -> server.health.setMaxWriteLatencyMillis(50));
-    cluster.servers.get(1).health.setMaxWriteLatencyMillis(200);
+    cluster.servers.forEach(server -> server.health.setMaxWriteLatencyMillis(40));
+    cluster.servers.get(1).health.setMaxWriteLatencyMillis(80);
     cluster.runForSeconds(10);
 
     cluster.getServerProcess(0).kill();
     cluster.runForSeconds(10);
 
-    assertThat(cluster.countOpenRanges().get(1)).isEqualTo(206);
-    assertThat(cluster.countOpenRanges().subList(2, 11)).containsOnly(221, 222);
+    assertThat(cluster.countOpenRanges().get(1)).isEqualTo(200);
+    assertThat(cluster.countOpenRanges().subList(2, 11)).containsOnly(222, 223);
     assertThat(cluster.getCount("moves")).isZero();
   }
 
@@ -362,9 +408,6 @@ class FailureDetectionTest {
 
   /** Reads hang on servers 3 and 4, and fail at once on the others, so no move can succeed. */
   @Test
-  @ExpectedToFail(
-      value = "a read error is not counted as a stall",
-      withExceptions = MultipleFailuresError.class)
   void unreadableRangesStayWhileTwoServersAreStalledAndAllOthersFailReads() {
     ControlPlane cluster = new ControlPlane(5, 50);
     cluster.servers.forEach(owner -> addRuns(owner, cluster.servers.subList(2, 5)));
@@ -404,54 +447,6 @@ class FailureDetectionTest {
         server -> server.health.setLogStallMillis(10_000).setMaxWriteLatencyMillis(10_000));
     cluster.runForSeconds(60);
     assertThat(cluster.getCount("evictions") + cluster.getCount("moves")).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void slowServerLosesItsRangesWithin30Seconds(boolean releasesRanges) {
-    ControlPlane cluster = new ControlPlane(6, 60);
-    cluster.servers.get(0).health.setMaxWriteLatencyMillis(2000);
-    cluster.servers.get(0).releasesRanges = releasesRanges;
-    cluster.runForSeconds(5);
-    assertThat(cluster.getStatus().getServersList()).filteredOn(ServerStatus::getSlow).hasSize(1);
-    cluster.runForSeconds(18);
-    assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
-    assertThat(cluster.getCount("evictions")).isEqualTo(releasesRanges ? 0 : 1);
-  }
-
-  @Test
-  void overloadedServerShedsOnlyWhatItMust() {
-    ControlPlane cluster = new ControlPlane(6, 120);
-    ModelServer server = cluster.servers.get(0);
-    for (int second = 0; second < 40; second++) {
-      server.health.setMaxWriteLatencyMillis(server.getRanges().size() > 16 ? 800 : 10);
-      cluster.runForSeconds(1);
-    }
-    assertThat(cluster.countOpenRanges()).containsExactly(15, 21, 21, 21, 21, 21);
-    assertThat(cluster.getCount("moves")).isEqualTo(5);
-  }
-
-  @Test
-  void manyOverloadedServersDisplaceFewRangesAndMaskNoFailure() {
-    ControlPlane cluster = new ControlPlane(200, 4000);
-    cluster.servers.subList(0, 20).forEach(server -> server.health.setMaxWriteLatencyMillis(2000));
-    cluster.runForSeconds(5);
-    for (int round = 0; round < 20; round++) {
-      cluster.getServerProcess(round).pause();
-      cluster.servers.get(19 - round).health.setLogStallMillis(2500);
-      cluster.runForSeconds(2.5);
-      cluster.getServerProcess(round).resume();
-      cluster.servers.get(19 - round).health.setLogStallMillis(0);
-      cluster.runForSeconds(5);
-      int retainedCount =
-          cluster.countOpenRanges().subList(0, 20).stream().mapToInt(count -> count).sum();
-      assertThat(400 - retainedCount).as("displaced ranges").isBetween(100, 180);
-    }
-    assertThat(cluster.getCount("evictions")).isZero();
-
-    cluster.serverMachines.get(50).cutPower();
-    cluster.runForSeconds(1.8);
-    assertThat(cluster.getCount("evictions")).isOne();
   }
 
   @Test

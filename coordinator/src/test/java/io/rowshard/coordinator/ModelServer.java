@@ -59,8 +59,8 @@ import java.util.function.LongConsumer;
 public final class ModelServer {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(750);
-  private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-  private static final int HEARTBEATS_PER_LOAD_REPORT = 20;
+  private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(83);
+  private static final int HEARTBEATS_PER_LOAD_REPORT = 60;
   private static final int WATCH_WAIT_MILLIS = 10_000;
   private static final int MAX_RUN_COUNT = 6;
 
@@ -77,6 +77,10 @@ public final class ModelServer {
   public boolean answersPings = true;
   public boolean opensRanges = true;
   public boolean callsStandbys;
+
+  /** Applies from the next registration on. */
+  String rack = "";
+
   public long highestVersion;
   private ClusterVersion maxClusterVersion = ClusterVersion.LATEST;
 
@@ -200,7 +204,8 @@ public final class ModelServer {
     pendingUpdates.clear();
     RegisterRequest request =
         RegisterRequest.newBuilder()
-            .setServer(info.toBuilder().setMaxClusterVersion(maxClusterVersion.getNumber()))
+            .setServer(
+                info.toBuilder().setRack(rack).setMaxClusterVersion(maxClusterVersion.getNumber()))
             .setToken(loop.getRandom().nextLong())
             .setHighestMetadataVersion(highestVersion)
             .build();

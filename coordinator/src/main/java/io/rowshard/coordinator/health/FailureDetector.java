@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import com.google.common.primitives.Ints;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.protocol.config.ClusterSettings;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcChannel;
@@ -22,8 +24,14 @@ import java.util.stream.IntStream;
 /** Maintains each {@link ServerContact} from heartbeats and probes. */
 public final class FailureDetector {
   private static final int WITNESS_COUNT = 2;
-  private static final int LATENCY_WINDOWS_PER_SLOW_TIMEOUT = 10;
-  private static final double LATENCY_SAMPLE_WEIGHT = 1.0 / 16;
+  private static final int DELAY_WINDOWS_PER_SLOW_TIMEOUT = 10;
+  private static final double DELAY_SAMPLE_WEIGHT = 1.0 / 32;
+
+  /** A probe takes this last part of the silence timeout. */
+  private static final double PROBE_SHARE = 0.4;
+
+  /** After a pause of this process all heartbeats are overdue, until it has read its sockets. */
+  private static final long PROBE_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
   /** Failures this close together become one map change, and none receives another's ranges. */
   private static final long COALESCING_DELAY_NANOS = MILLISECONDS.toNanos(10);
@@ -42,8 +50,19 @@ public final class FailureDetector {
   private final Metadata metadata;
   private final Runnable onFailures;
   private final Prober prober;
+
+  /** The upper quartile of the servers' longest heartbeat gaps. */
+  private double usualGapNanos;
+
   private boolean isReportScheduled;
   private boolean closed;
+
+  /**
+   * {@link #config} with the cluster's settings, which are cached because each heartbeat needs it.
+   */
+  private CoordinatorConfig currentConfig;
+
+  private ClusterSettings appliedSettings;
 
   public FailureDetector(
       EventLoop loop,
@@ -55,16 +74,23 @@ public final class FailureDetector {
     this.config = config;
     this.metadata = metadata;
     this.onFailures = onFailures;
-    this.prober = new Prober(loop, channelFactory, this::getProbeTimeoutNanos);
+    appliedSettings = metadata.getSettings();
+    currentConfig = config.applySettings(appliedSettings);
+    this.prober = new Prober(loop, channelFactory);
   }
 
   private CoordinatorConfig getConfig() {
-    return config.applySettings(metadata.getSettings());
+    if (appliedSettings != metadata.getSettings()) {
+      appliedSettings = metadata.getSettings();
+      currentConfig = config.applySettings(appliedSettings);
+    }
+    return currentConfig;
   }
 
-  /** A probe takes this last part of the silence timeout. */
-  private long getProbeTimeoutNanos() {
-    return getConfig().silenceTimeoutNanos() * 2 / 5;
+  /** A pause that is common on other machines can also happen for the first time on this one. */
+  long getSilenceTimeoutNanos(Server server) {
+    return HeartbeatGaps.computeTimeoutNanos(
+        getConfig(), Math.max(usualGapNanos, server.contact.gaps.getPeakNanos()));
   }
 
   /** Returns whether a process may not register yet. A restart ends an exclusion. */
@@ -75,6 +101,7 @@ public final class FailureDetector {
 
   public void recordRegistration(Server server) {
     server.excludedUntilNanos = 0;
+    server.contact.lastContactNanos = 0; // The time without a log is no gap between heartbeats.
     recordHeartbeat(server, HeartbeatRequest.getDefaultInstance());
     server.contact.lastReturnNanos = server.contact.lastContactNanos;
   }
@@ -85,6 +112,9 @@ public final class FailureDetector {
     if (contact.liveness.isAtLeast(Liveness.UNREACHABLE)) {
       contact.lastReturnNanos = nowNanos;
     }
+    if (contact.isEstablished()) {
+      contact.gaps.addGap(nowNanos - contact.lastContactNanos);
+    }
     contact.liveness = Liveness.RESPONSIVE;
     contact.lastContactNanos = nowNanos;
     contact.heartbeat = heartbeat.toBuilder().clearRangeLoads().build();
@@ -94,14 +124,17 @@ public final class FailureDetector {
     if (heartbeat.getDiskFull()) {
       contact.recentlyFullUntilNanos = nowNanos + RECENTLY_FULL_NANOS;
     }
-    int latencyMillis =
-        Math.max(heartbeat.getMaxWriteLatencyMillis(), heartbeat.getRoundTripMillis());
-    contact.meanLatencyMillis +=
-        (latencyMillis - contact.meanLatencyMillis) * LATENCY_SAMPLE_WEIGHT;
-    if (latencyMillis >= contact.peakLatencyMillis
+    int delayMillis =
+        Ints.max(
+            heartbeat.getMaxWriteLatencyMillis(),
+            heartbeat.getLoopDelayMillis(),
+            heartbeat.getDiskDelayMillis(),
+            heartbeat.getRoundTripMillis());
+    contact.meanDelayMillis += (delayMillis - contact.meanDelayMillis) * DELAY_SAMPLE_WEIGHT;
+    if (delayMillis >= contact.peakDelayMillis
         || nowNanos - contact.peakNanos
-            >= getConfig().slowTimeoutNanos() / LATENCY_WINDOWS_PER_SLOW_TIMEOUT) {
-      contact.peakLatencyMillis = latencyMillis;
+            >= getConfig().slowTimeoutNanos() / DELAY_WINDOWS_PER_SLOW_TIMEOUT) {
+      contact.peakDelayMillis = delayMillis;
       contact.peakNanos = nowNanos;
     }
   }
@@ -136,15 +169,22 @@ public final class FailureDetector {
    */
   public void monitorSilence() {
     long nowNanos = loop.getMonotonicNanos();
-    long overdueNanos = getConfig().silenceTimeoutNanos() - getProbeTimeoutNanos();
-    // A long silence timeout may be lowered meanwhile.
-    long nextCheckNanos = nowNanos + Math.min(overdueNanos, config.stallTimeoutNanos());
+    usualGapNanos =
+        Quartiles.computeUpperQuartile(
+            metadata.getServers().stream()
+                .filter(server -> server.log != null)
+                .mapToDouble(server -> server.contact.gaps.getPeakNanos()));
+    // A server may register, or a long silence timeout may be lowered, meanwhile.
+    long nextCheckNanos =
+        nowNanos + Math.min(config.silenceTimeoutNanos(), config.stallTimeoutNanos());
     List<Server> overdueServers = new ArrayList<>();
     for (Server server : metadata.getServers()) {
       ServerContact contact = server.contact;
       if (server.log == null || contact.liveness == Liveness.DEAD) {
         continue;
       }
+      long overdueNanos =
+          (long) ((1 - PROBE_SHARE) * getSilenceTimeoutNanos(server)) - PROBE_DELAY_NANOS;
       long dueNanos = Math.max(contact.lastContactNanos, contact.lastProbeNanos) + overdueNanos;
       if (isIsolated(contact)) {
         contact.liveness = Liveness.FAILED;
@@ -155,17 +195,23 @@ public final class FailureDetector {
           contact.liveness = Liveness.SILENT;
         }
         contact.lastProbeNanos = nowNanos;
+        nextCheckNanos = Math.min(nextCheckNanos, nowNanos + overdueNanos);
         overdueServers.add(server);
       }
     }
     loop.schedule(nextCheckNanos - nowNanos, this::monitorSilence);
-    if (overdueServers.isEmpty()) {
-      return;
+    if (!overdueServers.isEmpty()) {
+      loop.schedule(PROBE_DELAY_NANOS, () -> probeSilentServers(overdueServers));
     }
+  }
+
+  private void probeSilentServers(List<Server> overdueServers) {
     List<Server> responsiveServers =
         metadata.getServers().stream().filter(Server::isResponsive).toList();
     for (Server server : overdueServers) {
-      probeServer(server, chooseWitnesses(server, responsiveServers));
+      if (!server.isResponsive()) {
+        probeServer(server, chooseWitnesses(server, responsiveServers));
+      }
     }
   }
 
@@ -204,6 +250,7 @@ public final class FailureDetector {
     prober.probeServer(
         server.info,
         witnesses,
+        (long) (PROBE_SHARE * getSilenceTimeoutNanos(server)),
         result -> {
           ServerContact contact = server.contact;
           boolean stillSilent =

@@ -10,18 +10,21 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
-import io.rowshard.coordinator.placement.Drainer;
+import io.rowshard.coordinator.placement.OpenFailurePolicy;
+import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Passes observations to the {@link HealthPolicy}, and carries out its actions. */
+/** Passes observations to the {@link HealthPolicy}, and carries out its evictions. */
 public final class HealthMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
 
@@ -31,8 +34,10 @@ public final class HealthMonitor {
   private final GroupCommitter committer;
   private final CoordinatorMetrics metrics;
   private final Assigner assigner;
-  private final Drainer drainer;
+  private final FailureDetector detector;
+  private final OpenFailurePolicy openFailures;
   private HealthPolicy.State state = HealthPolicy.State.INITIAL;
+  private List<Integer> slowServerIds = List.of();
 
   public HealthMonitor(
       EventLoop loop,
@@ -41,34 +46,42 @@ public final class HealthMonitor {
       GroupCommitter committer,
       CoordinatorMetrics metrics,
       Assigner assigner,
-      Drainer drainer) {
+      FailureDetector detector,
+      OpenFailurePolicy openFailures) {
     this.loop = loop;
     this.config = config;
     this.metadata = metadata;
     this.committer = committer;
     this.metrics = metrics;
     this.assigner = assigner;
-    this.drainer = drainer;
+    this.detector = detector;
+    this.openFailures = openFailures;
   }
 
-  /** Evaluates every server. {@code failedOwners} could not open a range that is now open. */
-  public void evaluateServers(Set<Server> failedOwners) {
+  public void evaluateServers() {
+    Set<Server> failedOwners = openFailures.removeResolvedFailures();
     // A server that waits for its admission has not failed, and must not replace its witnesses.
     List<Server> servers =
         metadata.getServers().stream()
             .filter(server -> server.log != null && !server.registration.getUnwitnessed())
             .toList();
+    Map<Server, Long> moveAgesNanos = assigner.measureOldestMoves();
     HealthPolicy.Decision decision =
         HealthPolicy.evaluateServers(
             config.applySettings(metadata.getSettings()),
             state,
             servers.stream()
-                .map(server -> observeServer(server, failedOwners.contains(server)))
+                .map(
+                    server ->
+                        observeServer(
+                            server,
+                            failedOwners.contains(server),
+                            moveAgesNanos.getOrDefault(server, 0L)))
                 .toList(),
             loop.getMonotonicNanos());
     state = decision.state();
     publishHealth(servers);
-    applyActions(decision.actions());
+    evictServers(decision.evictions());
   }
 
   private long measureUnconfirmedNanos(Log log) {
@@ -80,7 +93,7 @@ public final class HealthMonitor {
     return nowNanos - log.unconfirmedSinceNanos.orElse(nowNanos);
   }
 
-  private Observation observeServer(Server server, boolean failedOpen) {
+  private Observation observeServer(Server server, boolean failedOpen, long oldestMoveNanos) {
     ServerContact contact = server.contact;
     return new Observation(
         server.id,
@@ -89,15 +102,20 @@ public final class HealthMonitor {
         contact.liveness,
         contact.lastContactNanos,
         contact.lastReturnNanos,
+        server.recoveryLoad.getLastLoadNanos(),
+        detector.getSilenceTimeoutNanos(server),
         MILLISECONDS.toNanos(contact.heartbeat.getLogStallMillis()),
         contact.heartbeat.getReplicas().getBlockedByOtherRacks(),
         contact.heartbeat.getReplicas().getDiskFaulty(),
-        contact.peakLatencyMillis,
+        contact.peakDelayMillis,
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),
+        oldestMoveNanos,
         server.isLeaving(),
         server.info.getState() == ServerInfo.State.DECOMMISSIONED,
         failedOpen,
+        contact.heartbeat.getReplicas().getReadsFailing(),
+        () -> openFailures.canRangesOpenElsewhere(server),
         measureUnconfirmedNanos(requireNonNull(server.log)));
   }
 
@@ -112,17 +130,43 @@ public final class HealthMonitor {
           && health.condition() != server.health.condition()) {
         LOG.warn("Not evicting server {} yet: too many are missing, or too few remain", server);
       }
-      if (health.slowness().rangeLimit() < server.health.slowness().rangeLimit()) {
-        LOG.warn(
-            "Server {} is slow with latency_millis={}; it keeps {} of its {} ranges",
-            server,
-            server.contact.peakLatencyMillis,
-            health.slowness().rangeLimit(),
-            server.getRanges().size());
-      }
+      logCapacity(server, health.capacity());
       server.health = health;
       server.lateReportCount = lateCounts.get(server.id);
       publishFailure(server);
+    }
+    slowServerIds =
+        servers.stream()
+            .filter(server -> server.health.capacity().isReduced())
+            .sorted(Comparator.comparingDouble(server -> server.health.capacity().share()))
+            .limit(servers.size() / 3)
+            .map(server -> server.id)
+            .toList();
+  }
+
+  /** Returns the servers that should hold no new replica, the slowest first. */
+  public List<Integer> getSlowServerIds() {
+    return slowServerIds;
+  }
+
+  private static void logCapacity(Server server, Capacity capacity) {
+    Capacity previous = server.health.capacity();
+    if (capacity.isShedding() && !previous.isShedding()) {
+      HeartbeatRequest heartbeat = server.contact.heartbeat;
+      LOG.warn(
+          "Server {} is slow, and sheds load: range_count={} delay_millis={} (write={} loop={} disk={} round_trip={})",
+          server,
+          server.getRanges().size(),
+          server.contact.peakDelayMillis,
+          heartbeat.getMaxWriteLatencyMillis(),
+          heartbeat.getLoopDelayMillis(),
+          heartbeat.getDiskDelayMillis(),
+          heartbeat.getRoundTripMillis());
+    } else if (previous.isShedding() && !capacity.isShedding()) {
+      LOG.info(
+          "Server {} has a normal delay again, with capacity_percent={}",
+          server,
+          Math.round(100 * capacity.share()));
     }
   }
 
@@ -139,20 +183,16 @@ public final class HealthMonitor {
     }
   }
 
-  private void applyActions(List<Action> actions) {
+  private void evictServers(List<Eviction> evictions) {
     // All logs close before any range is assigned, so that no failed server receives another's.
     List<Server> evictedServers = new ArrayList<>();
     List<Runnable> reports = new ArrayList<>();
-    for (Action action : actions) {
-      if (action instanceof Action.Evict evict) {
-        Server server = requireNonNull(metadata.getServer(evict.serverId()));
-        reports.add(prepareReport(server, evict.cause()));
-        evictedServers.add(server);
-        if (evict.cause() == Action.Cause.UNUSABLE_RACK) {
-          server.excludedUntilNanos = server.health.quarantine().endNanos();
-        }
-      } else if (action instanceof Action.Shed shed) {
-        drainer.shedRanges(requireNonNull(metadata.getServer(shed.serverId())), shed.rangeLimit());
+    for (Eviction eviction : evictions) {
+      Server server = requireNonNull(metadata.getServer(eviction.serverId()));
+      reports.add(prepareReport(server, eviction.cause()));
+      evictedServers.add(server);
+      if (eviction.cause() == Eviction.Cause.UNUSABLE_RACK) {
+        server.excludedUntilNanos = server.health.quarantine().endNanos();
       }
     }
     assigner.evictServers(evictedServers);
@@ -161,7 +201,7 @@ public final class HealthMonitor {
   }
 
   /** Returns the task that logs and counts the eviction of {@code server} in its present state. */
-  private Runnable prepareReport(Server server, Action.Cause cause) {
+  private Runnable prepareReport(Server server, Eviction.Cause cause) {
     int logId = server.registration.getLogId();
     int rangeCount = server.getRanges().size();
     if (server.isLeaving() && rangeCount == 0) {

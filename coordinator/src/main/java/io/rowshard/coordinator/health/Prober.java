@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 
 /** Pings a suspected server, directly and through witnesses. */
 final class Prober {
@@ -30,12 +29,10 @@ final class Prober {
 
   private final EventLoop loop;
   private final Function<Address, RpcChannel> channelFactory;
-  private final LongSupplier timeoutNanos;
 
-  Prober(EventLoop loop, Function<Address, RpcChannel> channelFactory, LongSupplier timeoutNanos) {
+  Prober(EventLoop loop, Function<Address, RpcChannel> channelFactory) {
     this.loop = loop;
     this.channelFactory = channelFactory;
-    this.timeoutNanos = timeoutNanos;
   }
 
   /**
@@ -43,32 +40,33 @@ final class Prober {
    * {@link Liveness#SILENT} as soon as any node reaches it. Otherwise it reports {@link
    * Liveness#FAILED} if a witness has confirmed the failure, or {@link Liveness#UNREACHABLE}.
    */
-  void probeServer(ServerInfo server, List<Server> witnesses, Consumer<Liveness> onResult) {
+  void probeServer(
+      ServerInfo server, List<Server> witnesses, long timeoutNanos, Consumer<Liveness> onResult) {
     Probe probe = new Probe(witnesses.size() + 1, onResult);
-    pingServer(server, 1, probe);
+    pingServer(server, timeoutNanos, 1, probe);
     ProbeRequest request =
         ProbeRequest.newBuilder()
             .setPeerAddress(server.getPeerAddress())
-            .setTimeoutMillis((int) NANOSECONDS.toMillis(timeoutNanos.getAsLong()))
+            .setTimeoutMillis((int) NANOSECONDS.toMillis(timeoutNanos))
             .build();
     for (Server witness : witnesses) {
       callOnce(
           witness.info,
           Methods.PROBE,
           request,
-          timeoutNanos.getAsLong() * 3 / 2,
+          timeoutNanos * 3 / 2,
           response ->
               probe.addEvidence(response.getReachable() ? Liveness.SILENT : Liveness.FAILED),
           failure -> probe.addEvidence(Liveness.UNREACHABLE));
     }
   }
 
-  private void pingServer(ServerInfo server, int attemptNumber, Probe probe) {
+  private void pingServer(ServerInfo server, long timeoutNanos, int attemptNumber, Probe probe) {
     callOnce(
         server,
         Methods.PING,
         Empty.getDefaultInstance(),
-        timeoutNanos.getAsLong(),
+        timeoutNanos,
         response ->
             probe.addEvidence(
                 response.getIncarnation() == server.getIncarnation()
@@ -78,7 +76,8 @@ final class Prober {
           Code code = RpcException.getCode(failure);
           if (code == Code.DISCONNECTED && attemptNumber < MAX_PING_ATTEMPT_COUNT) {
             loop.schedule(
-                PING_RETRY_DELAY_NANOS, () -> pingServer(server, attemptNumber + 1, probe));
+                PING_RETRY_DELAY_NANOS,
+                () -> pingServer(server, timeoutNanos, attemptNumber + 1, probe));
           } else {
             probe.addEvidence(
                 code == Code.CONNECTION_REFUSED ? Liveness.DEAD : Liveness.UNREACHABLE);

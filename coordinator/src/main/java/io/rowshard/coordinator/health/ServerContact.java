@@ -16,12 +16,14 @@ public final class ServerContact {
   /** The start of the last probe for silence, or 0. */
   long lastProbeNanos;
 
-  /** The highest recent write or heartbeat latency, and the time of its report. */
-  int peakLatencyMillis;
+  final HeartbeatGaps gaps = new HeartbeatGaps();
+
+  /** The highest recent delay, and the time of its report. */
+  int peakDelayMillis;
 
   long peakNanos;
 
-  double meanLatencyMillis;
+  double meanDelayMillis;
 
   boolean isLogStalled;
 
@@ -32,9 +34,9 @@ public final class ServerContact {
     return liveness;
   }
 
-  /** Returns a moving average of the latencies in the heartbeats of the last few seconds. */
-  public double getMeanLatencyMillis() {
-    return meanLatencyMillis;
+  /** Returns a moving average of the delays in the heartbeats of the last few seconds. */
+  public double getMeanDelayMillis() {
+    return meanDelayMillis;
   }
 
   /** Returns the last heartbeat of the current log, without its range loads. */

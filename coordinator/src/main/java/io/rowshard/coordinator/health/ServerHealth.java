@@ -1,10 +1,18 @@
 package io.rowshard.coordinator.health;
 
-/** The {@link HealthPolicy}'s verdict on one server. */
+/**
+ * The {@link HealthPolicy}'s verdict on one server.
+ *
+ * @param isRackFailing whether other servers of its rack have just failed, so that it may be next
+ */
 public record ServerHealth(
-    Condition condition, long sinceNanos, Slowness slowness, Quarantine quarantine) {
+    Condition condition,
+    long sinceNanos,
+    Capacity capacity,
+    Quarantine quarantine,
+    boolean isRackFailing) {
   public static final ServerHealth INITIAL =
-      new ServerHealth(Condition.SERVING, 0, Slowness.NONE, Quarantine.NONE);
+      new ServerHealth(Condition.SERVING, 0, Capacity.FULL, Quarantine.NONE, false);
 
   /** Whether a server makes progress. */
   enum Condition {
@@ -24,7 +32,8 @@ public record ServerHealth(
   /** Returns whether the server should receive ranges. */
   public boolean isEligible(long nowNanos) {
     return condition != Condition.STALLED
-        && !slowness.isSlow()
+        && !isRackFailing
+        && !capacity.isSlow()
         && nowNanos >= getQuarantineIfRegistered(nowNanos).endNanos();
   }
 
@@ -44,14 +53,19 @@ public record ServerHealth(
   ServerHealth withCondition(Condition next, long nowNanos) {
     return next == condition
         ? this
-        : new ServerHealth(next, nowNanos, slowness, getQuarantineIfRegistered(nowNanos));
+        : new ServerHealth(
+            next, nowNanos, capacity, getQuarantineIfRegistered(nowNanos), isRackFailing);
   }
 
-  ServerHealth withSlowness(Slowness next) {
-    return new ServerHealth(condition, sinceNanos, next, quarantine);
+  ServerHealth withCapacity(Capacity next) {
+    return new ServerHealth(condition, sinceNanos, next, quarantine, isRackFailing);
   }
 
   ServerHealth withQuarantine(Quarantine next) {
-    return new ServerHealth(condition, sinceNanos, slowness, next);
+    return new ServerHealth(condition, sinceNanos, capacity, next, isRackFailing);
+  }
+
+  ServerHealth withFailingRack(boolean next) {
+    return new ServerHealth(condition, sinceNanos, capacity, quarantine, next);
   }
 }

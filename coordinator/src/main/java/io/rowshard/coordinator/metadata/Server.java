@@ -1,6 +1,7 @@
 package io.rowshard.coordinator.metadata;
 
 import io.rowshard.coordinator.health.Liveness;
+import io.rowshard.coordinator.health.RecoveryLoad;
 import io.rowshard.coordinator.health.ServerContact;
 import io.rowshard.coordinator.health.ServerHealth;
 import io.rowshard.protocol.Limits;
@@ -37,6 +38,8 @@ public final class Server {
 
   /** Until this time the current process may not register, because it would block another rack. */
   public long excludedUntilNanos;
+
+  public final RecoveryLoad recoveryLoad = new RecoveryLoad();
 
   /** The servers that last reported this one's replicas as late. */
   public int lateReportCount;
@@ -103,7 +106,12 @@ public final class Server {
    * no range, because every writer, the server included, already avoids them.
    */
   public boolean isReportedSlow() {
-    return log != null && (health.slowness().isSlow() || lateReportCount >= MIN_LATE_REPORT_COUNT);
+    return log != null && (health.capacity().isSlow() || lateReportCount >= MIN_LATE_REPORT_COUNT);
+  }
+
+  /** Returns whether the server has its whole capacity, and nobody finds it or its disk late. */
+  public boolean isPrompt() {
+    return !health.capacity().isReduced() && !isReportedSlow() && !isDiskLate();
   }
 
   /** Returns whether an operator has asked the server to give up its ranges. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.CoordinatorMetrics;
+import io.rowshard.coordinator.health.Quartiles;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
@@ -18,13 +19,16 @@ import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -35,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class Assigner {
   /** A server that holds a range's runs may exceed the others by this share of its ranges. */
   private static final double RUN_HOLDER_TOLERANCE = 0.03;
+
+  /** Differences below this delay reflect the commit delays that clients permit, and not load. */
+  private static final double NORMAL_DELAY_MILLIS = 30;
 
   private static final long MOVE_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
@@ -69,7 +76,10 @@ public final class Assigner {
 
   /** Returns the best available owners, fewest ranges first. Empty only if no log is open. */
   public List<Server> listCandidates() {
-    List<Server> candidates = listHealthyServers();
+    List<Server> healthy = listHealthyServers();
+    List<Server> prompt = healthy.stream().filter(Server::isPrompt).toList();
+    // Lateness that most servers share must not concentrate the ranges on the rest.
+    List<Server> candidates = 2 * prompt.size() >= healthy.size() ? prompt : healthy;
     if (candidates.isEmpty()) {
       candidates = listServers(Assigner::canOwnRanges);
     }
@@ -107,7 +117,7 @@ public final class Assigner {
           || owner.getPlannedRangeCount() >= ranges.size()) {
         owner = server;
       }
-      assignRange(range, record.toBuilder(), owner);
+      assignRecovery(range, record, owner);
     }
   }
 
@@ -136,31 +146,48 @@ public final class Assigner {
     List<List<Range>> rangesByServer = new ArrayList<>();
     for (Server server : servers) {
       rangesByServer.add(List.copyOf(server.getRanges()));
+      server.getRanges().forEach(range -> setRequest(range, null));
       metadata.closeLog(requireNonNull(server.log));
       metadata.putServer(server.info.toBuilder().setLive(false));
     }
     // A snapshot's ranges need no replay, so they must not fill a server's share of the others.
     for (List<Range> ranges : rangesByServer) {
-      spreadRanges(ranges.stream().filter(range -> !range.isInSnapshot()).toList());
-      spreadRanges(ranges.stream().filter(Range::isInSnapshot).toList());
+      List<Server> candidates =
+          servers.size() == 1 ? excludeSlowest(listCandidates()) : listCandidates();
+      spreadRanges(ranges.stream().filter(range -> !range.isInSnapshot()).toList(), candidates);
+      spreadRanges(ranges.stream().filter(Range::isInSnapshot).toList(), candidates);
     }
   }
 
-  private void spreadRanges(List<Range> ranges) {
+  /** The slowest recovery decides the stall, and one server's ranges do not need all others. */
+  private static List<Server> excludeSlowest(List<Server> servers) {
+    double maxDelayMillis =
+        Math.max(
+            NORMAL_DELAY_MILLIS,
+            Quartiles.computeUpperQuartile(
+                servers.stream().mapToDouble(server -> server.contact.getMeanDelayMillis())));
+    return servers.stream()
+        .filter(server -> server.contact.getMeanDelayMillis() <= maxDelayMillis)
+        .toList();
+  }
+
+  /** Gives each target about the same number of {@code ranges}, so that no recovery is long. */
+  private void spreadRanges(List<Range> ranges, List<Server> candidates) {
     List<RangeRecord> records = ranges.stream().map(Range::decodeRecord).toList();
     IntSet allHolderIds = new IntOpenHashSet();
     records.forEach(record -> allHolderIds.addAll(findRunHolders(record)));
     List<Server> targets =
-        listCandidates().stream()
+        candidates.stream()
             .sorted(preferHolders(allHolderIds))
             .limit(Limits.MAX_RECOVERY_SERVER_COUNT)
             .collect(Collectors.toCollection(ArrayList::new));
-    Int2IntMap quotas = RecoveryQuotas.computeQuotas(targets, ranges.size());
+    int quota = 1 + ranges.size() / targets.size();
+    Int2IntMap counts = new Int2IntOpenHashMap();
     for (int index = 0; index < ranges.size(); index++) {
       RangeRecord record = records.get(index);
       Server target = Collections.min(targets, preferHolders(findRunHolders(record)));
-      assignRange(ranges.get(index), record.toBuilder(), target);
-      if (quotas.mergeInt(target.id, -1, Integer::sum) == 0) {
+      assignRecovery(ranges.get(index), record, target);
+      if (counts.mergeInt(target.id, 1, Integer::sum) == quota) {
         targets.remove(target);
       }
     }
@@ -263,6 +290,11 @@ public final class Assigner {
     deleteRange(upper);
   }
 
+  private void assignRecovery(Range range, RangeRecord record, Server target) {
+    assignRange(range, record.toBuilder(), target);
+    target.recoveryLoad.addRange(loop.getMonotonicNanos(), target.getRanges().size());
+  }
+
   private void assignRange(Range range, RangeRecord.Builder record, Server target) {
     setRequest(range, null);
     metadata.assignRange(range, record, requireNonNull(target.log));
@@ -292,6 +324,18 @@ public final class Assigner {
   private static void countMove(Range range, Range.Move move, int delta) {
     range.getOwner().server.outgoingMoveCount += delta;
     move.target().incomingMoveCount += delta;
+  }
+
+  /** Returns the age of the oldest unfinished move from each server that has one. */
+  public Map<Server, Long> measureOldestMoves() {
+    long nowNanos = loop.getMonotonicNanos();
+    Map<Server, Long> agesNanos = new HashMap<>();
+    for (Range range : movingRanges) {
+      if (range.request instanceof Range.Move move) {
+        agesNanos.merge(range.getOwner().server, nowNanos - move.startNanos(), Math::max);
+      }
+    }
+    return agesNanos;
   }
 
   /** Cancels the moves whose target is gone, or whose owner has been unable to flush for long. */

@@ -11,7 +11,7 @@ import java.util.PriorityQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves ranges off servers that are leaving or slow, and completes decommissions. */
+/** Moves ranges off servers that are leaving, and completes decommissions. */
 public final class Drainer {
   private static final Logger LOG = LoggerFactory.getLogger(Drainer.class);
 
@@ -28,18 +28,15 @@ public final class Drainer {
       if (server.isLeaving()) {
         // One group at a time, so that few flushes delay each move and clients see few map changes.
         if (server.outgoingMoveCount == 0) {
-          shedRanges(
-              server, Math.max(0, server.getRanges().size() - Balancer.MAX_OUTGOING_MOVE_COUNT));
+          moveGroup(server);
         }
         updateDecommissionState(server);
       }
     }
   }
 
-  /** Moves the ranges of {@code server} beyond {@code rangeLimit} that are not moving yet. */
-  public void shedRanges(Server server, int rangeLimit) {
-    int moveCount = server.getRanges().size() - server.outgoingMoveCount - rangeLimit;
-    if (moveCount <= 0) {
+  private void moveGroup(Server server) {
+    if (server.getRanges().isEmpty()) {
       return;
     }
     PriorityQueue<Server> targets =
@@ -47,16 +44,13 @@ public final class Drainer {
             Comparator.comparing(Server::isAtRangeCountLimit)
                 .thenComparing(Assigner.BY_RANGE_COUNT));
     assigner.listCandidates().stream()
-        .filter(target -> Assigner.canOwnRanges(target) && !target.health.slowness().isShedding())
+        .filter(target -> Assigner.canOwnRanges(target) && !target.health.capacity().isShedding())
         .forEach(targets::add);
     if (targets.isEmpty()) {
       return;
     }
     List<Range> ranges =
-        server.getRanges().stream()
-            .filter(range -> !(range.request instanceof Range.Move))
-            .limit(moveCount)
-            .toList();
+        server.getRanges().stream().limit(Balancer.MAX_OUTGOING_MOVE_COUNT).toList();
     for (Range range : ranges) {
       Server target = targets.remove();
       assigner.requestMove(range, target);

@@ -125,6 +125,13 @@ public final class OpenFailurePolicy {
     return files.stream().anyMatch(this::lacksServingHolders) || isAffectedByWideStall(files);
   }
 
+  /** Returns whether each run of the server's ranges has enough holders that are not stalled. */
+  public boolean canRangesOpenElsewhere(Server owner) {
+    return owner.getRanges().stream()
+        .flatMap(range -> Manifests.listRunFiles(range.decodeRecord().getManifest()).stream())
+        .noneMatch(this::lacksServingHolders);
+  }
+
   private boolean lacksServingHolders(FileInfo file) {
     return file.getServerIdsList().stream().filter(this::isServing).count()
         < Replicas.getRequiredCount(file);
@@ -168,6 +175,8 @@ public final class OpenFailurePolicy {
     List<Server> targets =
         assigner.listCandidates().stream()
             .filter(server -> server != owner && Assigner.canOwnRanges(server))
+            // An open range still saves puts, which it would not on an owner that cannot open it.
+            .filter(server -> !range.isOpen() || server.unreadableRangeCount == 0)
             .toList();
     if (targets.isEmpty()) {
       return;

@@ -118,7 +118,7 @@ final class MapDistributor {
           && log.isMapSource
           && log.mapTransferCount < FAN_OUT
           && server.isResponsive()
-          && !server.health.slowness().isSlow()) {
+          && !server.health.capacity().isSlow()) {
         return log;
       }
     }

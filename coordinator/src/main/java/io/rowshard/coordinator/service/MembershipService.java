@@ -24,6 +24,7 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ public final class MembershipService {
   private final ExpiryTime expiryTime;
   private final ReplicaService replicas;
   private final ServerAdmissions admissions;
+  private final Supplier<List<Integer>> slowServerIds;
 
   public MembershipService(
       Metadata metadata,
@@ -53,7 +55,8 @@ public final class MembershipService {
       OpenFailurePolicy openFailurePolicy,
       ExpiryTime expiryTime,
       ReplicaService replicas,
-      ServerAdmissions admissions) {
+      ServerAdmissions admissions,
+      Supplier<List<Integer>> slowServerIds) {
     this.metadata = metadata;
     this.committer = committer;
     this.assigner = assigner;
@@ -62,6 +65,7 @@ public final class MembershipService {
     this.expiryTime = expiryTime;
     this.replicas = replicas;
     this.admissions = admissions;
+    this.slowServerIds = slowServerIds;
   }
 
   /** Returns whether the request is valid, and otherwise fails it. */
@@ -164,7 +168,8 @@ public final class MembershipService {
         HeartbeatResponse.newBuilder()
             .setMetadataPressure(metadata.getBudget().getPressure())
             .setRunBudget(metadata.getBudget().getRunBudget())
-            .setMeanStoredBytes(computeMeanStoredBytes());
+            .setMeanStoredBytes(computeMeanStoredBytes())
+            .addAllSlowServerIds(slowServerIds.get());
     Log log = metadata.getOpenLog(request.getLogId());
     if (log == null) {
       committer.respondAfterCommit(

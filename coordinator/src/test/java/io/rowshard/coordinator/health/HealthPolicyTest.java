@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,7 +22,9 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Runs the policy alone for 60 s. An event is {@code SECONDS SYMPTOM SERVERS}, and lasts until the
  * same server's next one. Each server starts with 20 ranges. A size of {@code 12/3} means 12
  * servers in 3 racks of consecutive IDs, and {@code 4+2+2} gives each rack's size. {@code
- * DECOMMISSIONED} in place of a symptom holds for the whole run.
+ * DECOMMISSIONED} in place of a symptom holds for the whole run. Servers without a symptom recover
+ * each evicted server's ranges. {@code SHED} is the start of a fall in capacity, {@code KEEP_N} its
+ * end at N percent, and {@code FULL} the return to 100.
  */
 final class HealthPolicyTest {
   private static final CoordinatorConfig CONFIG =
@@ -39,8 +42,11 @@ final class HealthPolicyTest {
     BLOCKED,
     /** Stalled, because its own disk hangs. */
     HUNG,
+    /** Its delay is 2 s. */
     SLOW,
-    /** Slow, and releases no range. */
+    /** Its delay is 200 ms. */
+    LATE,
+    /** Late, and releases no range. */
     STUCK,
     /** Slow, with many times the mean load. */
     BUSY
@@ -55,17 +61,20 @@ final class HealthPolicyTest {
           crash at the start of a term    |  6 | 0 DEAD 0                          | 0.6 CRASH 0
           short pause                     |  6 | 5 PAUSED 0, 5.5 NONE 0            | none
           long pause                      |  6 | 5 PAUSED 0                        | 5.6 SILENCE 0
-          short pause after a return      |  6 | 2 NONE 1, 5 PAUSED 0, 6.25 NONE 0 | none
-          long pause after a return       |  6 | 2 NONE 1, 5 PAUSED 0              | 6.5 SILENCE 0
-          pause long after a return       |  6 | 2 NONE 1, 11 PAUSED 0             | 11.6 SILENCE 0
+          short pause after a return      |  6 | 2 NONE 0, 5 PAUSED 0, 6.25 NONE 0 | none
+          long pause after a return       |  6 | 2 NONE 0, 5 PAUSED 0              | 6.5 SILENCE 0
+          pause after another's return    |  6 | 2 NONE 1, 5 PAUSED 0              | 5.6 SILENCE 0
+          pause long after a return       |  6 | 2 NONE 0, 11.125 PAUSED 0         | 11.8 SILENCE 0
           late server after a restart     |  6 | 0 DEAD 0-5, 0.25 NONE 1-5, 1.25 NONE 0 | none
           slow start after a restart      |  6 | 0 DEAD 0-5, 0.25 NONE 1-5, 8 NONE 0 | none
           no start after a restart        |  6 | 0 DEAD 0-5, 0.25 NONE 1-5         | 11.5 CRASH 0
           crash after a restart           |  6 | 0 DEAD 0-5, 0.25 NONE 0-5, 2 DEAD 0 | 2.0 CRASH 0
           pause before a crash            | 12 | 5 PAUSED 1, 5.5 DEAD 0            | 5.5 CRASH 0, 5.6 SILENCE 1
           pause during recoveries         | 12 | 5 DEAD 0, 6 PAUSED 1              | 5.0 CRASH 0, 12.0 SILENCE 1
+          stall during recoveries         | 12 | 5 DEAD 0, 6 STALLED 1             | 5.0 CRASH 0, 12.0 LOG_STALL 1
+          slow during recoveries          | 12 | 5 DEAD 0, 6 SLOW 1, 9 NONE 1      | 5.0 CRASH 0
           pause after recoveries          | 12 | 5 DEAD 0, 15 PAUSED 1             | 5.0 CRASH 0, 15.6 SILENCE 1
-          pause of a slow server          |  6 | 2 SLOW 0, 5 PAUSED 0, 9 NONE 0    | none
+          pause of a slow server          |  6 | 4 LATE 0, 5 PAUSED 0              | 5.6 SILENCE 0
           coordinator cut off             |  6 | 5 PARTITIONED 0-5, 40 NONE 0-5    | none
           a quarter crash                 | 12 | 5 DEAD 0-2                        | 5.0 CRASH 0 1 2
           a third crash                   | 12 | 5 DEAD 0-3                        | 15.0 CRASH 0 1 2 3
@@ -77,22 +86,32 @@ final class HealthPolicyTest {
           stalled log                     |  6 | 5 STALLED 0                       | 6.5 LOG_STALL 0
           all logs stalled                |  6 | 5 STALLED 0-5                     | none
           stall behind a silent follower  |  6 | 5 PAUSED 0, 5 STALLED 1, 7 NONE 1 | 5.6 SILENCE 0
-          many stalled logs               | 20 | 5 STALLED 0-3                     | 6.5 LOG_STALL 0 1, 21.6 LOG_STALL 2 3
-          slow server                     |  6 | 5 SLOW 0                          | 15.0 KEEP_15 0, 17.5 KEEP_10 0, 20.0 KEEP_5 0, 22.5 KEEP_0 0
-          slow until it sheds             |  6 | 5 SLOW 0, 16 NONE 0               | 15.0 KEEP_15 0
-          slow server releases nothing    |  6 | 5 STUCK 0                         | 15.0 KEEP_15 0, 25.0 SHED_TIMEOUT 0
+          many stalled logs               | 20 | 5 STALLED 0-3                     | 6.5 LOG_STALL 0 1, 8.0 LOG_STALL 2 3
+          slow server                     |  6 | 5 SLOW 0                          | 5.9 SEVERE_DELAY 0
+          briefly slow server             |  6 | 5 SLOW 0, 5.75 NONE 0             | none
+          slow servers go in rounds       |  8 | 5 SLOW 0-1                        | 5.9 SEVERE_DELAY 0, 7.0 SHED 1, 7.4 SEVERE_DELAY 1
+          late server                     |  6 | 5 LATE 0                          | 7.0 SHED 0
+          briefly late server             |  6 | 5 LATE 0, 6.75 NONE 0             | none
+          slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_50 0, 32.4 FULL 0
+          late again after its return     |  6 | 2 LATE 0, 5.5 NONE 0, 30 LATE 0, 32.75 NONE 0 | 4.0 SHED 0, 9.4 KEEP_50 0, 29.4 FULL 0, 32.0 SHED 0, 36.6 KEEP_75 0
+          slow server releases nothing    |  6 | 5 STUCK 0                         | 7.0 SHED 0, 8.0 SHED_TIMEOUT 0
           all servers slow                |  6 | 5 SLOW 0-5                        | none
+          all servers late                |  6 | 5 LATE 0-5                        | none
+          shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_67 0, 28.5 FULL 0
+          one after another becomes late  |  8 | 5 LATE 0, 15 LATE 1, 25 LATE 2, 35 SLOW 3 | 7.0 SHED 0, 17.0 SHED 1, 35.9 SEVERE_DELAY 3
           load saturates a third          | 12 | 5 SLOW 0-3                        | none
           long commit under a common load |  4 | 5 SLOW 0-3, 6 STALLED 0, 10 SLOW 0 | none
-          stall under a common load       |  4 | 5 SLOW 0-3, 6 STALLED 0           | 16.1 LOG_STALL 0
+          stall under a common load       |  4 | 5 SLOW 0-3, 6 STALLED 0           | 16.0 LOG_STALL 0
           server with a hot range         |  6 | 5 BUSY 0                          | none
           rack cut off                    | 12/3 | 5 PAUSED 0-3                    | 5.6 SILENCE 0 1 2 3
-          rack falls silent gradually     | 12/3 | 5 PAUSED 0-1, 5.25 PAUSED 2-3   | 5.9 SILENCE 0 1 2 3
-          small rack falls silent         | 12/6 | 5 PAUSED 0, 5.25 PAUSED 1       | 5.9 SILENCE 0 1
+          rack falls silent gradually     | 12/3 | 5 PAUSED 0-1, 5.25 PAUSED 2-3     | 5.6 SILENCE 0 1, 5.9 SILENCE 2 3
+          rack falls silent over 12 s     | 18/3 | 5 PAUSED 0-1, 8 PAUSED 2, 11 PAUSED 3, 14 PAUSED 4, 17 PAUSED 5 | 5.6 SILENCE 0 1, 8.6 SILENCE 2, 11.6 SILENCE 3, 14.6 SILENCE 4, 17.6 SILENCE 5
+          small rack falls silent         | 12/6 | 5 PAUSED 0, 5.25 PAUSED 1         | 5.6 SILENCE 0, 5.9 SILENCE 1
           rack lost with the coordinator  | 12/3 | 0 PAUSED 0-3                    | 0.6 SILENCE 0 1 2 3
           rack crashes gradually          | 18/3 | 5 DEAD 0-4, 6 DEAD 5            | 5.0 CRASH 0 1 2 3 4, 6.0 CRASH 5
-          rest of a rack ends its grace   | 10/2 | 5 DEAD 0-3, 7 DEAD 4            | 7.0 CRASH 0 1 2 3 4
-          rack with an unconfirmed server | 12/3 | 5 PAUSED 0-2, 5 PARTITIONED 3   | 8.0 SILENCE 0 1 2
+          most of a rack crashes first    | 10/2 | 5 DEAD 0-3, 7 DEAD 4              | 5.0 CRASH 0 1 2 3, 7.0 CRASH 4
+          only a rack remains of an outage | 12/3 | 5 DEAD 0-5, 5 DEAD 8, 7 NONE 4-5, 7 NONE 8 | 17.0 CRASH 0 1 2 3
+          rack with an unconfirmed server | 12/3 | 5 PAUSED 0-2, 5 PARTITIONED 3     | 5.6 SILENCE 0 1 2
           rack and one other server       | 12/3 | 5 DEAD 0-4                      | 5.0 CRASH 0 1 2 3 4
           rack and many other servers     | 12/3 | 5 DEAD 0-6, 14 NONE 0-6         | none
           a third crash across racks      | 12/3 | 5 DEAD 2-5, 14 NONE 2-5         | none
@@ -127,11 +146,12 @@ final class HealthPolicyTest {
             .toList();
     Map<String, List<String>> actionLog = new LinkedHashMap<>();
     HealthPolicy.State state = HealthPolicy.State.INITIAL;
+    int evictionMillis = 0;
     for (int nowMillis = 0; nowMillis <= 60_000; nowMillis += TICK_MILLIS) {
       List<Observation> observations = new ArrayList<>();
       for (ScriptedServer server : servers) {
         if (!server.evicted) {
-          observations.add(server.observe(nowMillis));
+          observations.add(server.observe(nowMillis, evictionMillis));
         }
       }
       long nowNanos = MILLISECONDS.toNanos(nowMillis);
@@ -142,13 +162,16 @@ final class HealthPolicyTest {
           .isEqualTo(decision);
       state = decision.state();
       String time = String.format(Locale.ROOT, "%.1f ", nowMillis / 1000.0);
-      for (Action action : decision.actions()) {
-        if (action instanceof Action.Evict evict) {
-          servers.get(evict.serverId()).evicted = true;
-          addEntry(actionLog, time + evict.cause(), evict.serverId());
-        } else if (action instanceof Action.Shed shed
-            && servers.get(shed.serverId()).lowerRangeLimit(shed.rangeLimit())) {
-          addEntry(actionLog, time + "KEEP_" + shed.rangeLimit(), shed.serverId());
+      for (Eviction eviction : decision.evictions()) {
+        servers.get(eviction.serverId()).evicted = true;
+        evictionMillis =
+            servers.get(eviction.serverId()).rangeCount > 0 ? nowMillis : evictionMillis;
+        addEntry(actionLog, time + eviction.cause(), eviction.serverId());
+      }
+      for (ScriptedServer server : servers) {
+        String change = server.applyCapacity(state.getHealth(server.id).capacity(), nowMillis);
+        if (change != null && !server.evicted) {
+          addEntry(actionLog, time + change, server.id);
         }
       }
     }
@@ -188,9 +211,11 @@ final class HealthPolicyTest {
     private Symptom symptom = Symptom.NONE;
     private int sinceMillis;
     private int returnMillis;
-    private int latencyMillis;
+    private int delayMillis;
     private int rangeCount = 20;
-    private int rangeLimit = rangeCount;
+    private int recoveryMillis;
+    private int shedMillis;
+    private Capacity capacity = Capacity.FULL;
     private boolean evicted;
     private boolean decommissioned;
 
@@ -212,11 +237,14 @@ final class HealthPolicyTest {
       }
     }
 
-    Observation observe(int nowMillis) {
+    Observation observe(int nowMillis, int evictionMillis) {
       if (symptomsByMillis.containsKey(nowMillis)) {
         symptom = symptomsByMillis.get(nowMillis);
         sinceMillis = nowMillis;
         returnMillis = symptom == Symptom.NONE ? nowMillis : returnMillis;
+      }
+      if (symptom == Symptom.NONE && evictionMillis == nowMillis - TICK_MILLIS) {
+        recoveryMillis = evictionMillis;
       }
       int ageMillis = nowMillis - sinceMillis;
       Liveness liveness =
@@ -229,10 +257,13 @@ final class HealthPolicyTest {
       boolean sendsHeartbeats =
           !List.of(Symptom.DEAD, Symptom.PAUSED, Symptom.PARTITIONED).contains(symptom);
       if (sendsHeartbeats) {
-        latencyMillis =
-            symptom == Symptom.NONE || symptom == Symptom.STALLED || symptom == Symptom.HUNG
-                ? 10
-                : 2000;
+        delayMillis =
+            switch (symptom) {
+              case NONE, HUNG -> 10;
+              case STALLED, BLOCKED -> Math.max(delayMillis, ageMillis);
+              case LATE, STUCK -> 200;
+              default -> 2000;
+            };
       }
       return new Observation(
           id,
@@ -241,18 +272,25 @@ final class HealthPolicyTest {
           liveness,
           MILLISECONDS.toNanos(sendsHeartbeats ? nowMillis : Math.max(0, sinceMillis - 1)),
           MILLISECONDS.toNanos(returnMillis),
+          MILLISECONDS.toNanos(recoveryMillis),
+          MILLISECONDS.toNanos(600),
           MILLISECONDS.toNanos(
               List.of(Symptom.STALLED, Symptom.BLOCKED, Symptom.HUNG).contains(symptom)
                   ? ageMillis
                   : 0),
           symptom == Symptom.BLOCKED,
           symptom == Symptom.HUNG,
-          latencyMillis,
-          symptom == Symptom.BUSY ? 50_000 : 1000,
+          delayMillis,
+          symptom == Symptom.BUSY ? 50_000 : 50 * rangeCount,
           rangeCount,
+          symptom == Symptom.STUCK && shedMillis > 0
+              ? MILLISECONDS.toNanos(nowMillis - shedMillis)
+              : 0,
           /* leaving= */ decommissioned,
           decommissioned,
           /* failedOpen= */ false,
+          /* readsFailing= */ false,
+          /* canRangesOpenElsewhere= */ () -> true,
           /* unconfirmedNanos= */ 0);
     }
 
@@ -263,11 +301,18 @@ final class HealthPolicyTest {
       return ageMillis < 600 ? Liveness.SILENT : probeResult;
     }
 
-    boolean lowerRangeLimit(int limit) {
-      boolean isLower = limit < rangeLimit;
-      rangeLimit = limit;
-      rangeCount = symptom == Symptom.STUCK ? rangeCount : limit;
-      return isLower;
+    /** Returns the name of the change, or null if it has none. */
+    @Nullable String applyCapacity(Capacity next, int nowMillis) {
+      Capacity previous = capacity;
+      capacity = next;
+      if (symptom != Symptom.STUCK && !decommissioned) {
+        rangeCount = (int) Math.round(20 * next.share());
+      }
+      if (next.isShedding() != previous.isShedding()) {
+        shedMillis = nowMillis;
+        return next.isShedding() ? "SHED" : "KEEP_" + Math.round(100 * next.share());
+      }
+      return next.share() == 1 && previous.share() < 1 ? "FULL" : null;
     }
   }
 }

@@ -181,13 +181,13 @@ public final class Settings {
           ClusterSetting.SILENCE_TIMEOUT,
           COORDINATOR,
           formatQuantity(COORDINATOR_DEFAULTS.silenceTimeoutNanos(), TIME_UNITS),
-          "How long a server may be silent before its ranges move. From 500ms.");
+          "How long a server may at least be silent before its ranges move. From 200ms.");
   static final Setting<Long> SLOW_TIMEOUT =
       new Setting<>(
           ClusterSetting.SLOW_TIMEOUT,
           COORDINATOR,
           formatQuantity(COORDINATOR_DEFAULTS.slowTimeoutNanos(), TIME_UNITS),
-          "How long a server may be slow before its ranges move. From 1s.");
+          "How long a server may be slow before its ranges begin to move. From 1s.");
 
   public static final ImmutableList<Setting<?>> ALL =
       ImmutableList.of(

@@ -11,7 +11,7 @@ public record ClusterSetting<T>(String name, ValueType<T> type) {
   public static final ClusterSetting<String> LOG_LEVEL =
       new ClusterSetting<>("log-level", ValueType.createChoice("error", "warn", "info", "debug"));
   public static final ClusterSetting<Long> SILENCE_TIMEOUT =
-      new ClusterSetting<>("silence-timeout", ValueType.createDuration("500ms", "1h"));
+      new ClusterSetting<>("silence-timeout", ValueType.createDuration("200ms", "1h"));
   public static final ClusterSetting<Long> SLOW_TIMEOUT =
       new ClusterSetting<>("slow-timeout", ValueType.createDuration("1s", "1h"));
   public static final ClusterSetting<Integer> SPLIT_RATE =

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects that no flush of this server reaches its holders. Flushes are retried without limit, so a
  * recovery, move or split would otherwise wait forever. A holder's refusal, such as for a full
- * disk, does not count, because every other owner would get it too.
+ * disk, is no stall, because every other owner would get it too.
  */
 final class FlushFailures {
   private static final Logger LOG = LoggerFactory.getLogger(FlushFailures.class);
@@ -19,30 +19,57 @@ final class FlushFailures {
   /** In this many RPC timeouts, retries replace each holder of the first attempt. */
   private static final int TOLERATED_TIMEOUT_COUNT = 3;
 
+  /** Failures without a success between them. */
+  private final class Series {
+    boolean isFailing;
+    long firstNanos;
+    long lastNanos;
+
+    void addFailure() {
+      if (!isCurrent()) {
+        firstNanos = context.getNowNanos();
+      }
+      isFailing = true;
+      lastNanos = context.getNowNanos();
+    }
+
+    /** The retries end without a success if their range is dropped. */
+    boolean isCurrent() {
+      return isFailing && context.getNowNanos() - lastNanos < getToleratedNanos();
+    }
+
+    boolean hasLasted(long durationNanos) {
+      return isCurrent() && lastNanos - firstNanos >= durationNanos;
+    }
+  }
+
   private final SegmentContext context;
-  private boolean isFailing;
-  private long firstFailureNanos;
-  private long lastFailureNanos;
+  private final Series failures = new Series();
+
+  /** The failures in which a holder did not answer. */
+  private final Series networkFailures = new Series();
 
   FlushFailures(SegmentContext context) {
     this.context = context;
   }
 
   void observeFlush(CompletableFuture<?> result) {
-    context.loop().observe(result, file -> isFailing = false, this::recordFailure);
+    context.loop().observe(result, file -> recordSuccess(), this::recordFailure);
+  }
+
+  private void recordSuccess() {
+    failures.isFailing = false;
+    networkFailures.isFailing = false;
   }
 
   private void recordFailure(IOException failure) {
+    failures.addFailure();
     Code code = RpcException.getCode(failure);
     if (code != Code.TIMEOUT && code != Code.DISCONNECTED && code != Code.UNREACHABLE) {
       return;
     }
     boolean wasStalled = getStallNanos() > 0;
-    if (!hasRecentFailure()) {
-      firstFailureNanos = context.getNowNanos();
-    }
-    isFailing = true;
-    lastFailureNanos = context.getNowNanos();
+    networkFailures.addFailure();
     if (!wasStalled && getStallNanos() > 0) {
       LOG.warn("Reporting a stall, because every flush fails: {}", failure.getMessage());
     }
@@ -50,14 +77,19 @@ final class FlushFailures {
 
   /** Returns for how long flushes have kept failing beyond the tolerated time, or 0. */
   long getStallNanos() {
-    return hasRecentFailure() && lastFailureNanos - firstFailureNanos >= getToleratedNanos()
-        ? context.getNowNanos() - firstFailureNanos - getToleratedNanos()
+    return networkFailures.hasLasted(getToleratedNanos())
+        ? context.getNowNanos() - networkFailures.firstNanos - getToleratedNanos()
         : 0;
   }
 
-  /** The retries end without a success if their range is dropped. */
-  private boolean hasRecentFailure() {
-    return isFailing && context.getNowNanos() - lastFailureNanos < getToleratedNanos();
+  /** Returns whether every flush has failed for an RPC timeout, refusals included. */
+  boolean hasLastingFailure() {
+    return failures.hasLasted(context.config().rpcTimeoutNanos());
+  }
+
+  /** Returns the start of the failures, if {@link #hasLastingFailure}. */
+  long getFirstFailureNanos() {
+    return failures.firstNanos;
   }
 
   private long getToleratedNanos() {

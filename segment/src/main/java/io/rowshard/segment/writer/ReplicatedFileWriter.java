@@ -13,7 +13,6 @@ import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.peer.ShardPlacement;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -34,7 +33,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   private final SuspectProber suspectProber;
   private final List<RunWriter> runWriters = new ArrayList<>();
   private final FlushFailures flushFailures;
-  private final Set<Long> unreachableFileIds = new HashSet<>();
+  private final ReadFailures readFailures;
   private int runCount;
   private boolean closed;
 
@@ -46,6 +45,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     this.healthMonitor = new ReplicaHealthMonitor(context, writer.peers(), writer.placement());
     this.runReader = new RunReader(context, writer.peers(), writer.placement(), healthMonitor);
     this.latenessPolicy = new LatenessPolicy(context.config().lateLogNanos());
+    this.readFailures = new ReadFailures(context, runReader, healthMonitor);
     this.shardPlacement =
         new ShardPlacement(
             writer.placement(), healthMonitor::getFreeBytes, context.loop().getRandom());
@@ -84,15 +84,23 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
 
   @Override
   public Set<Long> takeUnreachableFileIds() {
-    Set<Long> fileIds = Set.copyOf(unreachableFileIds);
-    unreachableFileIds.clear();
-    return fileIds;
+    return readFailures.takeFileIds();
+  }
+
+  @Override
+  public boolean areFlushesFailing() {
+    return flushFailures.hasLastingFailure();
+  }
+
+  public boolean areReadsFailing() {
+    return readFailures.isFailing();
   }
 
   @Override
   public void close() {
     closed = true;
     log.close();
+    readFailures.close();
     suspectProber.close();
     runWriters.forEach(ReplicatedFileWriter::abortRun);
   }
@@ -103,7 +111,9 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   }
 
   public boolean isBlockedByOtherRacks() {
-    return log.isBlockedByOtherRacks();
+    return log.isBlockedByOtherRacks()
+        || (flushFailures.hasLastingFailure()
+            && writer.placement().areOtherRacksUnusable(flushFailures.getFirstFailureNanos()));
   }
 
   public boolean isClosed() {
@@ -151,8 +161,8 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
           .read(file, offset, length, priority)
           .whenComplete(
               (content, failure) -> {
-                if (failure != null && getRedundancy(file) >= 0) {
-                  unreachableFileIds.add(file.getFileId());
+                if (failure != null) {
+                  readFailures.recordFailure(file, offset);
                 }
               });
     }

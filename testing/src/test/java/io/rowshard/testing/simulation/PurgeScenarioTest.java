@@ -35,8 +35,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What a purge removes from the disks, what it keeps, and when it refuses to report success. */
 final class PurgeScenarioTest {
@@ -379,9 +377,6 @@ final class PurgeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A refused flush is no stall, so its purge counts as progress",
-      withExceptions = MultipleFailuresError.class)
   void purgeTimesOutWhileAHolderRefusesAllFlushes() {
     scenario = new Scenario(1, List.of("", "", ""));
     scenario

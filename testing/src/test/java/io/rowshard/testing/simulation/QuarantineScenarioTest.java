@@ -12,8 +12,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A server that cannot read runs is quarantined, and its error outlasts the quarantine. */
 @ForEachSeed
@@ -33,9 +31,6 @@ final class QuarantineScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A quarantine ends after a fixed time, without a test of the server",
-      withExceptions = MultipleFailuresError.class)
   void serverWithALastingErrorMakesRangesUnavailableOnlyOnce() {
     steps.createTable(BALANCED_TABLE, KEYS);
     incrementAllRanges();

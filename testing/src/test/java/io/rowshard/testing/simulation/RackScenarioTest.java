@@ -25,8 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.EnumSource.Mode;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Rack labels, from the servers' settings to the files on their disks. */
 @ForEachSeed
@@ -168,9 +166,6 @@ class RackScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a log reports an unusable rack, and a recovery's flush does not",
-      withExceptions = MultipleFailuresError.class)
   void rangeThatMustFlushRecoversFromASecondRackWhoseDisksAllFail() {
     verifyRecoveryFromFailedSecondRack(ClusterVersion.V1);
   }

@@ -8,11 +8,10 @@ import com.google.common.collect.Iterables;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The owner of the only range stalls after other servers, among eight. */
 @ForEachSeed
@@ -49,14 +48,24 @@ final class StalledServersScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Three stalled servers of eight count as an outage, whichever files they hold",
-      withExceptions = MultipleFailuresError.class)
   void ownerIsEvictedBesideTwoStalledServers() {
     cutOffServersAndOwner(otherServers.subList(0, 2));
 
     assertSoftly(softly -> softly.assertThat(scenario.getOwner()).isNotSameAs(owner));
     scenario.save(createPut("second"));
+  }
+
+  /** No other server could open the range, so an eviction would end its puts too. */
+  @Test
+  void ownerStaysWhileAllHoldersOfItsRunAreStalled() {
+    List<Node> holders = new ArrayList<>(scenario.cluster.getServers());
+    holders.removeAll(otherServers);
+    holders.remove(owner);
+    assertThat(holders).hasSize(2);
+
+    cutOffServersAndOwner(holders);
+
+    assertThat(scenario.getOwner()).isSameAs(owner);
   }
 
   private void cutOffServersAndOwner(List<Node> servers) {

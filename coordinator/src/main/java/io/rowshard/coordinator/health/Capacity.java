@@ -1,0 +1,54 @@
+package io.rowshard.coordinator.health;
+
+/**
+ * The load that a server can serve promptly, as a feedback controller estimates it from the
+ * server's delay. Times are in slow timeouts.
+ *
+ * <p>Time with a high delay raises {@code delayScore}. Once that is at its maximum, such time
+ * lowers {@code share} instead, so a server loses load only until its delay is normal.
+ *
+ * @param share from 0 to 1, as a share of a healthy server's load
+ * @param delayScore from 0 to 1
+ * @param isShedding whether {@code share} has fallen since {@code delayScore} was last 0
+ * @param severeTimeouts for how long the delay has been severe without interruption
+ */
+public record Capacity(double share, double delayScore, boolean isShedding, double severeTimeouts) {
+  static final Capacity FULL = new Capacity(1, 0, false, 0);
+  static final Capacity NONE = new Capacity(0, 1, true, 0);
+
+  private static final double SLOW_SCORE = 0.5;
+
+  /** The time with a high delay in which the share falls from 1 to 0. */
+  private static final double FALL_TIMEOUTS = 1.5;
+
+  /** Accounts for {@code elapsedTimeouts} with a high delay. */
+  Capacity addHighDelay(double elapsedTimeouts, boolean isSevere, boolean mayShed) {
+    double score = delayScore + elapsedTimeouts;
+    double lostShare = mayShed ? Math.max(0, score - 1) / FALL_TIMEOUTS : 0;
+    return new Capacity(
+        Math.max(0, share - lostShare),
+        Math.min(1, score),
+        isShedding || lostShare > 0,
+        isSevere ? severeTimeouts + elapsedTimeouts : 0);
+  }
+
+  /** The score falls at half the rate, so a server that is slow half the time is found too. */
+  Capacity addNormalDelay(double elapsedTimeouts) {
+    double score = Math.max(0, delayScore - elapsedTimeouts / 2);
+    return new Capacity(share, score, isShedding && score > 0, 0);
+  }
+
+  Capacity addShare(double addedShare) {
+    return new Capacity(Math.min(1, share + addedShare), delayScore, isShedding, severeTimeouts);
+  }
+
+  /** Returns whether the delay has recently been high, so that the server gets no more load. */
+  public boolean isSlow() {
+    return isShedding || delayScore >= SLOW_SCORE;
+  }
+
+  /** Returns whether the server is slow, or has not yet regained its whole share. */
+  public boolean isReduced() {
+    return isSlow() || share < 1;
+  }
+}

@@ -1,0 +1,39 @@
+package io.rowshard.coordinator.health;
+
+import java.util.List;
+
+/**
+ * The delays above which the cause is one server's own. They are multiples of the upper quartile,
+ * so that a delay which many servers share moves no range.
+ *
+ * @param highMillis above this, a server is slow
+ * @param severeMillis above this, planned moves would take longer than a recovery
+ * @param busyRowsPerSecond above this rate a server is exempt, because its ranges would delay any
+ *     other too. The balancer moves those that can help.
+ */
+record DelayLimits(long highMillis, long severeMillis, double busyRowsPerSecond) {
+  private static final int MIN_HIGH_MILLIS = 100;
+  private static final int HIGH_TO_QUARTILE_RATIO = 3;
+  private static final int MIN_SEVERE_MILLIS = 300;
+  private static final int SEVERE_TO_QUARTILE_RATIO = 5;
+  private static final double BUSY_TO_MEAN_RATIO = 2;
+  private static final double MIN_BUSY_ROWS_PER_SECOND = 5000;
+
+  /** An idle server says nothing about the delay under the cluster's load, and is left out. */
+  static DelayLimits computeLimits(List<Observation> servers) {
+    double meanRate = servers.stream().mapToDouble(Observation::rowsPerSecond).average().orElse(0);
+    double quartileMillis =
+        Quartiles.computeUpperQuartile(
+            servers.stream()
+                .filter(server -> meanRate == 0 || server.rowsPerSecond() > 0)
+                .mapToDouble(Observation::delayMillis));
+    return new DelayLimits(
+        (long) Math.max(MIN_HIGH_MILLIS, HIGH_TO_QUARTILE_RATIO * quartileMillis),
+        (long) Math.max(MIN_SEVERE_MILLIS, SEVERE_TO_QUARTILE_RATIO * quartileMillis),
+        Math.max(MIN_BUSY_ROWS_PER_SECOND, BUSY_TO_MEAN_RATIO * meanRate));
+  }
+
+  boolean isDelayHigh(Observation server) {
+    return server.delayMillis() > highMillis && server.rowsPerSecond() < busyRowsPerSecond;
+  }
+}

@@ -1,0 +1,17 @@
+package io.rowshard.coordinator.health;
+
+import java.util.stream.DoubleStream;
+
+/** Separates the worst quarter of the servers from the rest. */
+public final class Quartiles {
+  private Quartiles() {}
+
+  /**
+   * Returns the upper quartile, or 0 without values. It is not interpolated, because among few
+   * values that would include a part of the outlier.
+   */
+  public static double computeUpperQuartile(DoubleStream values) {
+    double[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) * 3 / 4];
+  }
+}

@@ -1,0 +1,30 @@
+package io.rowshard.coordinator.health;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** Finds when recoveries have added so much to one server's load that it may pause or lag. */
+public final class RecoveryLoad {
+  /** In a large cluster, one server's failure adds less than this share of a server's ranges. */
+  private static final double MIN_SHARE = 0.05;
+
+  /** Recoveries that are assigned this close together add up. */
+  private static final long WINDOW_NANOS = SECONDS.toNanos(10);
+
+  private int rangeCount;
+  private long lastRangeNanos;
+  private long lastLoadNanos;
+
+  /** Records one range to recover, with which the server owns {@code ownedCount}. */
+  public void addRange(long nowNanos, int ownedCount) {
+    rangeCount = nowNanos - lastRangeNanos < WINDOW_NANOS ? rangeCount + 1 : 1;
+    lastRangeNanos = nowNanos;
+    if (rangeCount >= MIN_SHARE * ownedCount) {
+      lastLoadNanos = nowNanos;
+    }
+  }
+
+  /** Returns when the server last received such a load, or 0 if not in this term. */
+  long getLastLoadNanos() {
+    return lastLoadNanos;
+  }
+}

@@ -1,0 +1,206 @@
+package io.rowshard.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.protocol.proto.RangeLoad;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.ServerStatus;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntBinaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Closes the loop between the coordinator and servers whose delay depends on their ranges. */
+class SlowServerTest {
+  private static final double TICK_SECONDS = 0.25;
+  private static final int ROWS_PER_RANGE = 33;
+  private static final int FLEET_SIZE = 300;
+  private static final int FLEET_RANGE_COUNT = 40;
+  private static final int SLOW_COUNT = 30;
+
+  @ParameterizedTest
+  @CsvSource({"2000, true, 1.5, 1", "200, true, 5.5, 0", "200, false, 3.5, 1"})
+  void slowServerLosesItsRanges(
+      int delayMillis, boolean releasesRanges, double seconds, int expectedEvictionCount) {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.servers.get(0).releasesRanges = releasesRanges;
+    IntBinaryOperator delays = (index, rangeCount) -> index == 0 ? delayMillis : 10;
+
+    runWithDelays(cluster, seconds, delays);
+    assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
+
+    runWithDelays(cluster, 300, delays);
+    assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
+    assertThat(cluster.getCount("evictions")).isEqualTo(expectedEvictionCount);
+    assertThat(cluster.getStatus().getServersList()).filteredOn(ServerStatus::getSlow).hasSize(1);
+    assertThat(cluster.servers.get(1).lastHeartbeat.getSlowServerIdsList())
+        .containsExactly(cluster.servers.get(0).getServerId());
+  }
+
+  @Test
+  void overloadedServerShedsOnlyWhatItMust() {
+    ControlPlane cluster = new ControlPlane(6, 120);
+    runWithDelays(cluster, 15, (index, rangeCount) -> index == 0 && rangeCount > 16 ? 200 : 10);
+    assertThat(cluster.countOpenRanges().get(0)).isBetween(13, 16);
+    assertThat(cluster.getCount("evictions")).isZero();
+  }
+
+  @Test
+  void recoveredServerRegainsItsLoadGraduallyAndGetsNoRecoveriesMeanwhile() {
+    ControlPlane cluster = new ControlPlane(8, 320);
+    runWithDelays(cluster, 10, (index, rangeCount) -> index == 0 ? 2000 : 10);
+    runWithDelays(cluster, 13, (index, rangeCount) -> 10);
+    assertThat(cluster.countOpenRanges().get(0)).isZero();
+    runWithDelays(cluster, 11.5, (index, rangeCount) -> 10);
+    List<Long> lostRangeIds = listRangeIds(cluster.servers.get(1));
+    assertThat(cluster.countOpenRanges().get(0)).isBetween(5, 20);
+
+    cluster.getServerProcess(1).kill();
+    cluster.runForSeconds(0.05);
+    assertThat(listRangeIds(cluster.servers.get(0))).doesNotContainAnyElementsOf(lostRangeIds);
+
+    runWithDelays(cluster, 30, (index, rangeCount) -> 10);
+    assertThat(cluster.countOpenRanges().get(0)).isBetween(41, 46);
+    assertThat(cluster.servers.get(0).lastHeartbeat.getSlowServerIdsList()).isEmpty();
+  }
+
+  @Test
+  void thirtySlowServersOfThreeHundredKeepWhatTheyCanServe() {
+    ControlPlane cluster = createFleet();
+    SplittableRandom random = new SplittableRandom(1);
+    // Ten pause at any load. Twenty can serve from 20% to 96% of their ranges.
+    IntBinaryOperator delays =
+        (index, rangeCount) -> {
+          int noiseMillis = drawDelayMillis(random);
+          if (index < 10) {
+            return noiseMillis + 150 * (index + 1);
+          }
+          double servedShare = index < SLOW_COUNT ? 0.2 + 0.04 * (index - 10) : 1.5;
+          double overload = rangeCount / (servedShare * FLEET_RANGE_COUNT) - 1;
+          return noiseMillis + (overload > 0 ? (int) (150 + 1000 * overload) : 0);
+        };
+    runWithDelays(cluster, 8, delays);
+    assertThat(computeDelayedShare(cluster)).isLessThan(0.005);
+
+    double[] delayedShares = new double[240];
+    for (int second = 0; second < delayedShares.length; second++) {
+      runWithDelays(cluster, 1, delays);
+      delayedShares[second] = computeDelayedShare(cluster);
+    }
+
+    List<Integer> counts = cluster.countOpenRanges();
+    assertThat(Arrays.stream(delayedShares).average().orElseThrow()).isLessThan(0.005);
+    assertThat(counts.subList(0, 10)).containsOnly(0);
+    assertThat(counts.subList(10, SLOW_COUNT).stream().mapToInt(count -> count).sum())
+        .as("ranges on servers that can serve a part")
+        .isGreaterThan(FLEET_RANGE_COUNT * 5);
+    assertThat(cluster.servers.subList(SLOW_COUNT, FLEET_SIZE))
+        .as("healthy servers keep their first log")
+        .allMatch(server -> server.getLogId() <= FLEET_SIZE);
+
+    cluster.serverMachines.get(100).cutPower();
+    int evictionCount = cluster.getCount("evictions");
+    cluster.runForSeconds(0.3);
+    assertThat(cluster.getCount("evictions")).isEqualTo(evictionCount + 1);
+  }
+
+  @Test
+  void fleetWithoutSpareCapacityDoesNotCascade() {
+    ControlPlane cluster = createFleet();
+    SplittableRandom random = new SplittableRandom(1);
+    // A fifth of the servers is overloaded, and their ranges would overload the next ones.
+    double[] servedShares = random.doubles(FLEET_SIZE, 0.95, 1.2).toArray();
+    IntBinaryOperator delays =
+        (index, rangeCount) -> {
+          double overload = rangeCount / (servedShares[index] * FLEET_RANGE_COUNT) - 1;
+          return drawDelayMillis(random) + (overload > 0 ? (int) (150 + 1000 * overload) : 0);
+        };
+
+    for (int round = 0; round < 55; round++) {
+      runWithDelays(cluster, 2, delays);
+      assertThat(cluster.servers.stream().map(server -> server.getRanges().size()))
+          .as("the load that the budget permits")
+          .allMatch(count -> count <= FLEET_RANGE_COUNT * 5 / 4);
+    }
+    int moveCount = cluster.getCount("moves");
+    runWithDelays(cluster, 20, delays);
+
+    assertThat(cluster.getCount("moves") - moveCount).isLessThan(FLEET_SIZE / 10);
+    assertThat(cluster.getCount("evictions")).isZero();
+  }
+
+  @Test
+  void rackThatFailsOverTwelveSecondsIsEvictedServerByServer() {
+    ControlPlane cluster = createFleet();
+    int rackSize = FLEET_SIZE / 3;
+    for (int count = 1; count <= rackSize; count++) {
+      cluster.serverMachines.get(3 * (count - 1)).cutPower();
+      cluster.runForSeconds(0.12);
+      // The timeout is still about 540 ms.
+      assertThat(cluster.getCount("evictions")).isGreaterThanOrEqualTo(count - 5);
+    }
+    cluster.runForSeconds(0.6);
+
+    assertThat(cluster.getCount("evictions")).isEqualTo(rackSize);
+    assertThat(cluster.getStatus().getUnavailableRangeCount()).isZero();
+    assertThat(cluster.readRanges())
+        .filteredOn(range -> range.getEpoch() > 2)
+        .as("ranges that went to a server of the failing rack")
+        .hasSizeLessThanOrEqualTo(FLEET_RANGE_COUNT);
+  }
+
+  private static ControlPlane createFleet() {
+    ControlPlane cluster =
+        new ControlPlane(
+            FLEET_SIZE,
+            FLEET_SIZE * FLEET_RANGE_COUNT,
+            UnaryOperator.identity(),
+            index -> "rack-" + index % 3);
+    for (ModelServer server : cluster.servers) {
+      server.loadModel = range -> RangeLoad.newBuilder().setRowsPerSecond(5 * ROWS_PER_RANGE);
+    }
+    cluster.runForSeconds(10);
+    return cluster;
+  }
+
+  /** Returns the longest delay of one tick on a healthy machine. One in 100 exceeds 100 ms. */
+  private static int drawDelayMillis(SplittableRandom random) {
+    return (int) Math.min(500, 10 / Math.sqrt(1 - random.nextDouble()));
+  }
+
+  /** Returns the share of the ranges whose server reports over 150 ms and is one of the slow. */
+  private static double computeDelayedShare(ControlPlane cluster) {
+    return cluster.servers.subList(0, SLOW_COUNT).stream()
+            .filter(server -> server.health.getMaxWriteLatencyMillis() > 150)
+            .mapToDouble(server -> server.getRanges().size())
+            .sum()
+        / (FLEET_SIZE * FLEET_RANGE_COUNT);
+  }
+
+  private static List<Long> listRangeIds(ModelServer server) {
+    return server.getRanges().stream().map(RangeRecord::getRangeId).toList();
+  }
+
+  /** {@code delays} maps a server's index and range count to its delay in milliseconds. */
+  private static void runWithDelays(
+      ControlPlane cluster, double seconds, IntBinaryOperator delays) {
+    for (double elapsed = 0; elapsed < seconds; elapsed += TICK_SECONDS) {
+      IntStream.range(0, cluster.servers.size())
+          .forEach(
+              index -> {
+                ModelServer server = cluster.servers.get(index);
+                int rangeCount = server.getRanges().size();
+                server
+                    .health
+                    .setMaxWriteLatencyMillis(delays.applyAsInt(index, rangeCount))
+                    .setRowsPerSecond(rangeCount * ROWS_PER_RANGE);
+              });
+      cluster.runForSeconds(TICK_SECONDS);
+    }
+  }
+}
