@@ -274,6 +274,7 @@ final class NettyNetwork implements Network {
           .setRecvByteBufAllocator(receiveBuffers)
           .setTcpNoDelay(true);
       Transport.enableKeepAlive(channel);
+      Transport.enableLinearRetransmissionTimeouts(channel);
     } catch (ChannelException e) {
       // The socket is already broken; its first read reports that.
       LOG.debug("Cannot configure {}", channel, e);

@@ -5,6 +5,7 @@ import static jdk.net.ExtendedSocketOptions.TCP_KEEPIDLE;
 import static jdk.net.ExtendedSocketOptions.TCP_KEEPINTERVAL;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -19,6 +20,7 @@ import io.netty.channel.socket.SocketProtocolFamily;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.Socket;
 import java.net.Inet4Address;
 import java.net.InetAddress;
@@ -29,6 +31,10 @@ final class Transport {
   private static final int KEEP_ALIVE_IDLE_SECONDS = 60;
   private static final int KEEP_ALIVE_INTERVAL_SECONDS = 10;
   private static final int KEEP_ALIVE_PROBE_COUNT = 6;
+
+  /** Linux's option 16 of the level {@code IPPROTO_TCP}. */
+  static final ChannelOption<Integer> TCP_THIN_LINEAR_TIMEOUTS =
+      new IntegerUnixChannelOption("TCP_THIN_LINEAR_TIMEOUTS", 6, 16);
 
   private Transport() {}
 
@@ -63,6 +69,15 @@ final class Transport {
       config.setOption(NioChannelOption.of(TCP_KEEPINTERVAL), KEEP_ALIVE_INTERVAL_SECONDS);
       config.setOption(NioChannelOption.of(TCP_KEEPCOUNT), KEEP_ALIVE_PROBE_COUNT);
     }
+  }
+
+  /**
+   * Keeps the first six retransmission timeouts from doubling while fewer than four packets are in
+   * flight. Such a connection has no later packet that would reveal a loss, so a few losses in a
+   * row would stall it for seconds. The JDK's selector ignores the option.
+   */
+  static void enableLinearRetransmissionTimeouts(SocketChannel channel) {
+    channel.config().setOption(TCP_THIN_LINEAR_TIMEOUTS, 1);
   }
 
   /** Returns the descriptor of {@code channel}, or null if it uses the JDK's selector. */
