@@ -16,6 +16,7 @@ import io.rowshard.coordinator.placement.OpenFailurePolicy;
 import io.rowshard.coordinator.replica.MetadataReplication;
 import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.coordinator.service.AdminService;
+import io.rowshard.coordinator.service.ChangeStreams;
 import io.rowshard.coordinator.service.CommitQueue;
 import io.rowshard.coordinator.service.CommitService;
 import io.rowshard.coordinator.service.MembershipService;
@@ -73,6 +74,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final RegistrationQueue registrations;
   private final SnapshotService snapshots;
   private final PurgeService purges;
+  private final ChangeStreams changeStreams;
   private final CommitService commits;
   private final CommitQueue commitQueue;
   private final WatchService watches;
@@ -131,6 +133,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             openFailurePolicy);
     balancer = new Balancer(loop, config, metadata, assigner);
     admissions = new ServerAdmissions(metadata, committer, term, failureDetector);
+    changeStreams = new ChangeStreams(loop, metadata, committer);
     membership =
         new MembershipService(
             metadata,
@@ -141,7 +144,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             expiryTime,
             replicas,
             admissions,
-            healthMonitor::getSlowServerIds);
+            healthMonitor::getSlowServerIds,
+            changeStreams);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
     purges = new PurgeService(loop, metadata, committer, channelFactory);
     commits = new CommitService(metadata, committer, assigner, snapshots, replicas, metrics);
@@ -192,6 +196,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     tableChanges.enforceChanges();
     replicas.auditReplicas();
     purges.advancePurges();
+    changeStreams.advanceTickIfDue();
     admin.advanceCommands();
     watches.expireWatches();
     metrics.updateGauges(metadata, assigner.getMoveCount());

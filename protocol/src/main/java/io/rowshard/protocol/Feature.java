@@ -34,7 +34,9 @@ public enum Feature {
   /** A range opens before the flush of its replay, and its manifest names the replayed log. */
   OPEN_BEFORE_FLUSH(ClusterVersion.V2),
   /** Settings in the metadata override those of the nodes. */
-  CLUSTER_SETTINGS(ClusterVersion.V2);
+  CLUSTER_SETTINGS(ClusterVersion.V2),
+  /** Redo records have positions, and manifests list change files. */
+  CHANGE_STREAMS(ClusterVersion.V2);
 
   private final ClusterVersion firstVersion;
 

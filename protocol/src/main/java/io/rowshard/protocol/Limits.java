@@ -63,5 +63,8 @@ public final class Limits {
   /** Bounds the work of a scan for each row. */
   public static final int MAX_EXCLUSION_COUNT = 16;
 
+  public static final long MIN_STREAM_RETENTION_MILLIS = 1_000;
+  public static final long MAX_STREAM_RETENTION_MILLIS = 24 * 3_600_000;
+
   private Limits() {}
 }

@@ -38,6 +38,8 @@ import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.PingResponse;
 import io.rowshard.protocol.proto.ProbeRequest;
 import io.rowshard.protocol.proto.ProbeResponse;
+import io.rowshard.protocol.proto.ReadChangesRequest;
+import io.rowshard.protocol.proto.ReadChangesResponse;
 import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.RegisterResponse;
@@ -144,6 +146,15 @@ public final class Methods {
           Codec.of(CancelReadRequest.parser()),
           Codec.of(Empty.parser()),
           MAX_READ_REQUEST_BYTES);
+
+  public static final Method<ReadChangesRequest, ReadChangesResponse> READ_CHANGES =
+      new Method<>(
+          60,
+          "ReadChanges",
+          Role.CLIENT,
+          new HeapLimitedCodec<>(ReadChangesRequest.getDescriptor(), ReadChangesRequest.parser()),
+          Codec.of(ReadChangesResponse.parser()),
+          MAX_MAP_REQUEST_BYTES);
 
   public static final Method<GetMapRequest, GetMapResponse> GET_MAP =
       new Method<>(

@@ -61,12 +61,12 @@ public final class FileReferences {
   }
 
   void replaceManifest(RangeManifest oldManifest, RangeManifest newManifest) {
-    for (FileInfo file : Manifests.subtractRunFiles(newManifest, oldManifest)) {
+    for (FileInfo file : Manifests.subtractReplicatedFiles(newManifest, oldManifest)) {
       if (addFile(file)) {
         misplacedFiles.addRun(file);
       }
     }
-    for (FileInfo file : Manifests.subtractRunFiles(oldManifest, newManifest)) {
+    for (FileInfo file : Manifests.subtractReplicatedFiles(oldManifest, newManifest)) {
       if (removeFile(file)) {
         misplacedFiles.removeRun(file);
       }

@@ -55,7 +55,7 @@ public final class ManifestSnapshot {
   private void forEachRunFile(Consumer<FileInfo> action) {
     for (ByteString encodedRange : encodedRanges) {
       RangeRecord range = MetadataCodec.decode(RangeRecord.parser(), encodedRange);
-      Manifests.listRunFiles(range.getManifest()).forEach(action);
+      Manifests.listReplicatedFiles(range.getManifest()).forEach(action);
     }
   }
 }

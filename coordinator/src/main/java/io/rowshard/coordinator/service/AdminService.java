@@ -294,6 +294,18 @@ public final class AdminService {
       }
       case SET_GRANT ->
           metadata.applyOnce(id, () -> tables.setGrant(request.getSetGrant(), baseVersion));
+      case SET_CHANGE_STREAM -> {
+        AdminRequest.SetChangeStream change = request.getSetChangeStream();
+        metadata.applyOnce(
+            id,
+            () ->
+                ChangeStreams.setStream(
+                    metadata,
+                    tables.getLiveTable(change.getTableId()),
+                    change.getRetentionMillis(),
+                    baseVersion,
+                    loop.getRandom()));
+      }
       case FINALIZE_UPGRADE -> ClusterUpgrade.finalizeUpgrade(metadata, buildStatus());
       case DECLARE_ORIGIN -> tables.declareOrigin(request.getDeclareOrigin(), baseVersion);
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());

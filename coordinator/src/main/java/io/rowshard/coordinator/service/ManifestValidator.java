@@ -8,6 +8,7 @@ import com.google.protobuf.MessageLite;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.ChangeFile;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
@@ -39,12 +40,13 @@ final class ManifestValidator {
       throws RpcException {
     try {
       Manifests.validateEncoding(manifest);
+      var unused = ChangeFile.listEntries(manifest.getChanges());
     } catch (UncheckedIOException e) {
       throw createViolation(
           "the manifest of range %d is malformed: %s", range.getRangeId(), getRootCause(e));
     }
     List<FileInfo> files =
-        new ArrayList<>(Manifests.subtractRunFiles(manifest, range.getManifest()));
+        new ArrayList<>(Manifests.subtractReplicatedFiles(manifest, range.getManifest()));
     files.addAll(manifest.getPinnedFilesList());
     return files;
   }

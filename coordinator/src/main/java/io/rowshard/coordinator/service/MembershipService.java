@@ -46,6 +46,7 @@ public final class MembershipService {
   private final ReplicaService replicas;
   private final ServerAdmissions admissions;
   private final Supplier<List<Integer>> slowServerIds;
+  private final ChangeStreams changeStreams;
 
   public MembershipService(
       Metadata metadata,
@@ -56,7 +57,9 @@ public final class MembershipService {
       ExpiryTime expiryTime,
       ReplicaService replicas,
       ServerAdmissions admissions,
-      Supplier<List<Integer>> slowServerIds) {
+      Supplier<List<Integer>> slowServerIds,
+      ChangeStreams changeStreams) {
+    this.changeStreams = changeStreams;
     this.metadata = metadata;
     this.committer = committer;
     this.assigner = assigner;
@@ -192,6 +195,7 @@ public final class MembershipService {
       metadata.putServer(server.info.toBuilder().setDiskFull(request.getDiskFull()));
     }
     expiryTime.addTimes(response, log);
+    response.setTick(changeStreams.getCommittedTick());
     // Only committed transactions add to this list, so the response need not wait.
     server
         .garbageFileIds

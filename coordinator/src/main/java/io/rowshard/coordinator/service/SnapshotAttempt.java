@@ -191,7 +191,8 @@ final class SnapshotAttempt {
     RangeRecord.Builder copy = RangeRecord.newBuilder();
     if (source.hasLossBound()) {
       // The epoch concerns only sessions, and may belong to another cluster.
-      copy.setLossBound(source.getLossBound().toBuilder().clearRangeId().clearEpoch());
+      copy.setLossBound(
+          source.getLossBound().toBuilder().clearRangeId().clearEpoch().clearPosition());
     }
     return copy.setTableId(table.getInfo().getTableId())
         .setStartKey(source.getStartKey())

@@ -195,6 +195,7 @@ public final class SnapshotService {
               .setSnapshotId(snapshotId)
               .setOriginTableId(TableOrigins.getOriginTableId(source.getInfo()))
               .clearPurgeVersion()
+              .clearChangeStream()
               .clearMinWriteVersion()
               .clearColumnFences()
               .addExpiryPauses(

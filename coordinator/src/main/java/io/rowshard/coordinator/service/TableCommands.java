@@ -355,13 +355,14 @@ final class TableCommands {
                     .clearOptions()
                     .clearSchema()
                     .clearColumnPrefixes()
+                    .clearChangeStream()
                     .clearUnpublished()
                     .setDropped(true)));
     List.copyOf(table.ranges).forEach(assigner::deleteRange);
     LOG.info("Dropped table '{}'", table.describeName());
   }
 
-  private Table getLiveTable(int tableId) throws RpcException {
+  Table getLiveTable(int tableId) throws RpcException {
     Table table = metadata.getTable(tableId);
     if (table == null || table.getInfo().getDropped() || table.isInSnapshot()) {
       throw new RpcException(Code.NOT_FOUND, "no table has table_id=" + tableId);

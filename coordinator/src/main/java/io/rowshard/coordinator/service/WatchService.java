@@ -167,6 +167,7 @@ public final class WatchService {
   private void sendResponse(Watch watch, WatchResponse.Builder response, MapPages.Page page) {
     response.putAllSettings(metadata.getSettings().getTexts());
     response.setClusterVersion(metadata.getClusterVersion().getNumber());
+    response.setTick(response.getLogClosed() ? 0 : metadata.getTick());
     // An unknown field is written verbatim, so the page is copied and not encoded again.
     response.setUnknownFields(
         UnknownFieldSet.newBuilder()

@@ -22,6 +22,7 @@ public final class LossBounds {
         .setEpoch(lastEpoch.epoch())
         .setEventTimeMillis(Math.max(first.getEventTimeMillis(), second.getEventTimeMillis()))
         .setLossNumber(Math.max(first.getLossNumber(), second.getLossNumber()))
+        .setPosition(Math.max(first.getPosition(), second.getPosition()))
         .build();
   }
 

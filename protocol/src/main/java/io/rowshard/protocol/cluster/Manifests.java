@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Packs and unpacks the runs of a range's manifest, without loss. A malformed manifest or summary
@@ -143,6 +144,23 @@ public final class Manifests {
     }
     LongSet otherIds = new LongOpenHashSet(listRunFileIds(other));
     return listRunFiles(manifest, fileId -> !otherIds.remove(fileId));
+  }
+
+  /** Returns the files that need all their replicas: those of the runs, and the change files. */
+  public static List<FileInfo> listReplicatedFiles(RangeManifest manifest) {
+    return concatenateFiles(listRunFiles(manifest), ChangeFile.listFiles(manifest.getChanges()));
+  }
+
+  /** As {@link #subtractRunFiles}, for {@link #listReplicatedFiles}. */
+  public static List<FileInfo> subtractReplicatedFiles(
+      RangeManifest manifest, RangeManifest other) {
+    return concatenateFiles(
+        subtractRunFiles(manifest, other),
+        ChangeFile.subtractFiles(manifest.getChanges(), other.getChanges()));
+  }
+
+  private static List<FileInfo> concatenateFiles(List<FileInfo> first, List<FileInfo> second) {
+    return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
   }
 
   /** Throws the exception that {@link #listRuns} would throw. */

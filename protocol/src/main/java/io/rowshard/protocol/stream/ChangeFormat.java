@@ -1,0 +1,29 @@
+package io.rowshard.protocol.stream;
+
+/**
+ * The encoding of a change, in change files and in pages.
+ *
+ * <pre>
+ * change:  position:u64  keyLength:u16  versionLength:u32  rowKey  version
+ * version: flags:u8  timestampMillis:u64  cell*
+ * cell:    (cellFlags | nameLength):u16  valueLength:u32  [timestampMillis:u64]
+ *          [expiryTimestampMillis:u64]  name  value
+ * </pre>
+ *
+ * The version is that of the memtable, so a server copies it without decoding it.
+ */
+public final class ChangeFormat {
+  public static final int HEADER_BYTES = 14;
+
+  /** A version flag: the write deletes the row before it adds its cells. */
+  public static final int DELETES_ROW = 1;
+
+  public static final int CELL_TIMESTAMP = 0x8000;
+  public static final int CELL_TOMBSTONE = 0x4000;
+  public static final int CELL_SUFFIX = 0x2000;
+  public static final int CELL_GUARDED = 0x1000;
+  public static final int CELL_EXPIRY_TIMESTAMP = 0x0800;
+  public static final int NAME_LENGTH_MASK = 0x07ff;
+
+  private ChangeFormat() {}
+}
