@@ -37,6 +37,8 @@ public final class ServerMetrics {
   public final Counter outcomeEvictions;
   public final Counter markSpills;
   public final Counter deletedFiles;
+  public final Counter changeRequests;
+  public final Counter changeBytes;
   public final Timer writeLatency;
   public final Timer readLatency;
   public final Timer loopLag;
@@ -82,6 +84,8 @@ public final class ServerMetrics {
     outcomeEvictions =
         createCounter("session.evictions", "Sessions whose unacknowledged outcomes were evicted");
     markSpills = createCounter("session.spills", "Ranges whose session marks were spilled to disk");
+    changeRequests = createCounter("stream.requests", "Requests for changes received");
+    changeBytes = createCounter("stream.sent.bytes", "Bytes of changes sent to readers");
     deletedFiles = createCounter("file.deletions", "Garbage replicas deleted");
   }
 

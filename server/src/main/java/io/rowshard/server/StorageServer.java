@@ -208,6 +208,11 @@ public final class StorageServer {
         (request, responder) ->
             server.dispatchRequest(
                 responder, host -> host.getBackups().handleDownload(request, responder)));
+    clientRpc.register(
+        Methods.READ_CHANGES,
+        (request, responder) ->
+            server.dispatchRequest(
+                responder, host -> host.getChanges().handleRead(request, responder)));
     clientRpc.register(Methods.ADMIN, admin::forwardCommand);
     clientRpc.register(Methods.GET_METRICS, admin::getMetrics);
     peerRpc.register(Methods.FETCH_MAP, mapService::handleFetch);

@@ -3,7 +3,6 @@ package io.rowshard.storage;
 import static com.google.common.collect.Iterables.getOnlyElement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.ExponentialBackoff;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.Bytes;
@@ -77,13 +76,22 @@ final class Flush implements RunWriteJob.Plan {
     if (Integer.bitCount(++failureCount) == 1) {
       LOG.info("Flush {} of range {} failed: {}", failureCount, state.rangeId, failure.toString());
     }
-    EventLoop loop = state.engine.loop();
+    state
+        .engine
+        .loop()
+        .schedule(chooseRetryDelayNanos(state.engine, failureCount - 1), this::startAttempt);
+  }
+
+  static long chooseRetryDelayNanos(EngineContext engine, int earlierFailureCount) {
     long retryNanos =
         new ExponentialBackoff(
-                state.engine.config().flushRetryNanos(),
-                state.engine.config().maintenanceIntervalNanos())
-            .getDelayNanos(failureCount - 1);
-    loop.schedule(retryNanos / 2 + loop.getRandom().nextLong(retryNanos), this::startAttempt);
+                engine.config().flushRetryNanos(), engine.config().maintenanceIntervalNanos())
+            .getDelayNanos(earlierFailureCount);
+    return retryNanos / 2 + engine.loop().getRandom().nextLong(retryNanos);
+  }
+
+  RunFiles.WriteClass getWriteClass() {
+    return writeClass;
   }
 
   void cancel() {

@@ -23,6 +23,8 @@ final class StorageMetrics {
   final Counter readBytes;
   final Counter copiedBlocks;
   final Counter continuedPages;
+  final Counter changeFileBytes;
+  final Counter copiedChangeBytes;
 
   private final MeterRegistry registry;
 
@@ -44,6 +46,10 @@ final class StorageMetrics {
     reads = registerCounter("run.reads", "Reads of run files");
     readBytes = registerCounter("run.read.bytes", "Bytes read from run files");
     copiedBlocks = registerCounter("copied.blocks", "Blocks that merges did not compress again");
+    changeFileBytes =
+        registerCounter("change.flush.bytes", "Bytes of change files written by flushes");
+    copiedChangeBytes =
+        registerCounter("change.copy.bytes", "Bytes of change files written by merges and repairs");
     continuedPages = registerCounter("continued.pages", "Pages of large rows after their first");
   }
 

@@ -13,6 +13,7 @@ import io.rowshard.server.session.RangeSessions;
 import io.rowshard.server.write.Flusher;
 import io.rowshard.storage.RangeStore;
 import io.rowshard.storage.StorageClock;
+import io.rowshard.storage.change.ChangeSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -81,7 +82,14 @@ final class RangeMerger {
         && isIdle(range)
         && !store.hasUnreadableRuns()
         && !store.hasHashedKeys()
+        && !hasChanges(store)
         && !refusesLostEventTimes(range);
+  }
+
+  /** The positions of two ranges interleave, so their change files cannot form one sequence. */
+  private static boolean hasChanges(RangeStore store) {
+    ChangeSource changes = store.getChanges();
+    return changes != null && changes.hasChanges();
   }
 
   /** A merged range has one loss bound, which would refuse the neighbor's events too. */

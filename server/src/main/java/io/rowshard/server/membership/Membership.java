@@ -183,6 +183,7 @@ public final class Membership {
         return;
       }
       context.segments().renewLease(context.loop().getMonotonicNanos() - roundTripNanos);
+      context.engine().getPositions().advanceTick(response.getTick());
       if (currentHost != null) {
         currentHost.getHeartbeater().handleResponse(response, roundTripNanos);
       }
@@ -226,6 +227,8 @@ public final class Membership {
         return;
       }
       context.clusterSettings().set(new ClusterSettings(response.getSettingsMap()));
+      // The tick precedes the streams and the assignments whose positions it must exceed.
+      context.engine().getPositions().advanceTick(response.getTick());
       mapReceiver.addCoordinatorPage(response.getMap());
       if (response.getLogClosed()) {
         handleLogClosed();

@@ -2,6 +2,7 @@ package io.rowshard.storage.memtable;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.CellWindows;
@@ -83,6 +84,7 @@ public final class Memtable {
   /** Of the long versions that a selection has read. Readers add them, so writes pay nothing. */
   private final Map<Long, CellWindows> windowsByAddress = new ConcurrentHashMap<>();
 
+  private @Nullable ChangeJournal journal;
   private int referenceCount = 1;
   private long memoryBytes;
   private long heapBytes;
@@ -132,7 +134,24 @@ public final class Memtable {
         this, keys.new Snapshot(), headAddresses.elements(), chainBytes.elements());
   }
 
-  public void add(Slice key, Slice version, Workspace workspace) {
+  /** Returns the memtable's changes, or null if it has none. */
+  public @Nullable ChangeJournal getJournal() {
+    return journal;
+  }
+
+  /** Like {@link #add}, and records {@code version} as the change at {@code position}. */
+  public void addChange(long position, Slice key, Slice version, Workspace workspace) {
+    long versionAddress = arena.getLength() + RECORD_HEADER_BYTES;
+    int id = add(key, version, workspace);
+    if (journal == null) {
+      journal = new ChangeJournal(arena, keys);
+    }
+    journal.addChange(position, id, versionAddress, version.getLength());
+  }
+
+  /** Returns the ID of {@code key}. */
+  @CanIgnoreReturnValue
+  public int add(Slice key, Slice version, Workspace workspace) {
     checkRetained();
     int id = keys.findOrAdd(key, key.computeHash());
     if (id == headAddresses.size()) {
@@ -158,7 +177,9 @@ public final class Memtable {
         arena.getCapacity()
             + keys.getHeapBytes()
             + cellIndexBytes
+            + (journal == null ? 0 : journal.getHeapBytes())
             + (long) (Long.BYTES + 2 * Integer.BYTES) * headAddresses.elements().length);
+    return id;
   }
 
   private void setHead(int id, Slice version, long previousAddress, Workspace workspace) {

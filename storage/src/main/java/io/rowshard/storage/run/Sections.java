@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * The envelope of each part of a run: {@code crc32c:u32 formatVersion:u8 codec:u8 rawLength:u32
  * payload}. The checksum covers everything after it.
  */
-final class Sections {
+public final class Sections {
   static final int FORMAT_VERSION = 4;
 
   private static final int OLDEST_FORMAT_VERSION = 1;
@@ -26,7 +26,7 @@ final class Sections {
    * Replaces the contents of {@code target} with a section that holds {@code raw}, compressed if
    * {@code codec} saves an eighth.
    */
-  static void encode(Slice raw, Codec codec, ByteBuilder target) {
+  public static void encode(Slice raw, Codec codec, ByteBuilder target) {
     target.clear().extend(HEADER_BYTES);
     codec.compress(raw, target);
     boolean isCompressed =
@@ -97,7 +97,7 @@ final class Sections {
   }
 
   /** Verifies a section and returns its contents. */
-  static byte[] decode(byte[] array, int offset, int length) throws IOException {
+  public static byte[] decode(byte[] array, int offset, int length) throws IOException {
     byte[] raw = new byte[verifyChecksum(array, offset, length)];
     decode(array, offset, length, raw);
     return raw;

@@ -1,0 +1,286 @@
+package io.rowshard.server.stream;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.proto.ChangePage;
+import io.rowshard.protocol.proto.ChangePage.Status;
+import io.rowshard.protocol.proto.ChangeSpan;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.ReadChangesRequest;
+import io.rowshard.protocol.proto.ReadChangesRequest.Mode;
+import io.rowshard.protocol.proto.ReadChangesRequest.RangeSpan;
+import io.rowshard.protocol.proto.ReadChangesResponse;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.SlicedExecutor;
+import io.rowshard.server.ServerContext;
+import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.range.Grants;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.range.RangeTable;
+import io.rowshard.server.range.ReplayPriority;
+import io.rowshard.server.write.GroupCommitter;
+import io.rowshard.storage.StorageClock;
+import io.rowshard.storage.change.ChangeRead;
+import io.rowshard.storage.change.ChangeSource;
+import io.rowshard.storage.change.PositionAllocator;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the changes of one log's ranges. A request samples the <em>closed position</em>, and then
+ * waits like a read. Once every record up to that position has committed and the log is known to be
+ * unfenced, no owner can ever add a change at or below it. Confined to the event loop.
+ */
+public final class ChangeService {
+  private static final int MAX_RESPONSE_BYTES = 4 << 20;
+
+  /** A request joins the open group, which writes normally make due much earlier. */
+  private static final long MAX_GROUP_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+  /** The charge for a span without changes, which bounds the spans of one step. */
+  private static final int SPAN_BYTES = 256;
+
+  private final EventLoop loop;
+  private final StorageClock clock;
+  private final ClusterMap map;
+  private final Admission admission;
+  private final PositionAllocator positions;
+  private final ServerMetrics metrics;
+  private final RangeTable ranges;
+  private final GroupCommitter groups;
+  private final SlicedExecutor steps;
+
+  public ChangeService(ServerContext context, RangeTable ranges, GroupCommitter groups) {
+    loop = context.loop();
+    clock = context.clock();
+    map = context.map();
+    admission = context.admission();
+    positions = context.engine().getPositions();
+    metrics = context.metrics();
+    this.ranges = ranges;
+    this.groups = groups;
+    steps = new SlicedExecutor(loop);
+  }
+
+  public void handleRead(ReadChangesRequest request, Responder<ReadChangesResponse> responder) {
+    metrics.changeRequests.increment();
+    if (request.getByteLimit() <= 0 || request.getMode() == Mode.UNRECOGNIZED) {
+      responder.fail(
+          Code.INVALID_ARGUMENT,
+          "byte_limit=%d must be positive, and mode=%d must be known"
+              .formatted(request.getByteLimit(), request.getModeValue()));
+      return;
+    }
+    long poolShareBytes = admission.getBudget().responses().getLimitBytes() / 8;
+    long byteLimit = Longs.min(request.getByteLimit(), MAX_RESPONSE_BYTES, poolShareBytes);
+    // A page's array can have twice its length.
+    long reservedBytes = 2 * byteLimit + request.getSerializedSize();
+    ClientAccount client = admission.getAccount(responder.getPeer());
+    if (!admission.admitsResponse(client, reservedBytes)) {
+      admission.refuseAsOverloaded(responder, "there is no memory for more changes");
+      return;
+    }
+    client.reserveResponse(reservedBytes);
+    groups.holdForAllRecords(
+        new Call(request, responder, byteLimit, () -> client.releaseResponse(reservedBytes)),
+        loop.getMonotonicNanos() + MAX_GROUP_DELAY_NANOS);
+  }
+
+  /** A range has pending records until it is open, and another owner may follow its release. */
+  private static boolean servesChanges(Range range) {
+    return range.isReadable();
+  }
+
+  private static boolean containsSpan(RangeRecord range, ChangeSpan span) {
+    Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+    return order.compare(span.getStartKey(), range.getStartKey()) >= 0
+        && (range.getEndKey().isEmpty()
+            || (!span.getEndKey().isEmpty()
+                && order.compare(span.getEndKey(), range.getEndKey()) <= 0));
+  }
+
+  /** One request. It reads its spans in order, until its bytes are used up. */
+  private final class Call implements GroupCommitter.Waiter {
+    private final ReadChangesRequest request;
+    private final Responder<ReadChangesResponse> responder;
+    private final Runnable releaseMemory;
+    private final long closedPosition = positions.getLastPosition();
+    private final ReadChangesResponse.Builder response = ReadChangesResponse.newBuilder();
+
+    /** For each span, its range if that served changes when the position was sampled. */
+    private final List<@Nullable Range> sampledRanges = new ArrayList<>();
+
+    private long remainingBytes;
+
+    Call(
+        ReadChangesRequest request,
+        Responder<ReadChangesResponse> responder,
+        long byteLimit,
+        Runnable releaseMemory) {
+      this.request = request;
+      this.responder = responder;
+      this.releaseMemory = releaseMemory;
+      remainingBytes = byteLimit;
+      response.setWatermarkMillis(clock.getTimeMillis());
+      for (RangeSpan span : request.getSpansList()) {
+        Range range = ranges.find(span.getRangeId());
+        sampledRanges.add(range != null && servesChanges(range) ? range : null);
+      }
+    }
+
+    @Override
+    public void onAbort() {
+      fail(Code.WRONG_OWNER, "the server's log was closed");
+    }
+
+    /** The replies of the group's writes go first. */
+    @Override
+    public void onCommit() {
+      steps.execute(this::readSpans);
+    }
+
+    private void fail(Code code, String message) {
+      releaseMemory.run();
+      responder.fail(code, message);
+    }
+
+    private void readSpans() {
+      TableInfo table = map.getTable(request.getTableId());
+      if (table == null
+          || !table.hasChangeStream()
+          || table.getChangeStream().getStreamId() != request.getStreamId()) {
+        response.clear().setStreamMismatch(true);
+        sendResponse();
+        return;
+      }
+      String denial = Grants.findReadDenial(responder.getCaller(), table);
+      if (denial != null) {
+        fail(Code.PERMISSION_DENIED, denial);
+        return;
+      }
+      while (response.getPagesCount() < request.getSpansCount() && remainingBytes > 0) {
+        RangeSpan span = request.getSpans(response.getPagesCount());
+        Range range = sampledRanges.get(response.getPagesCount());
+        if (range != null
+            && (range.getTableId() != request.getTableId()
+                || !containsSpan(range.getRecord(), span.getSpan()))) {
+          fail(
+              Code.INVALID_ARGUMENT,
+              "a span of table_id=%d is outside %s".formatted(request.getTableId(), range));
+          return;
+        }
+        CompletableFuture<ChangePage.Builder> page =
+            range == null || !servesChanges(range)
+                ? completedFuture(describeUnavailability(span.getRangeId()))
+                : readSpan(range, span.getSpan());
+        boolean isAsynchronous = !page.isDone();
+        loop.observe(
+            page,
+            built -> addPage(built, isAsynchronous),
+            failure ->
+                addPage(
+                    createFailure(
+                        Status.UNAVAILABLE, "a change file is unreadable: " + failure.getMessage()),
+                    isAsynchronous));
+        if (isAsynchronous) {
+          return;
+        }
+      }
+      sendResponse();
+    }
+
+    private void addPage(ChangePage.Builder page, boolean resumesCall) {
+      remainingBytes -= SPAN_BYTES;
+      metrics.changeBytes.increment(page.getChanges().size());
+      response.addPages(page);
+      if (resumesCall) {
+        steps.execute(this::readSpans);
+      }
+    }
+
+    private void sendResponse() {
+      releaseMemory.run();
+      responder.respond(response.build());
+    }
+
+    private ChangePage.Builder describeUnavailability(long rangeId) {
+      Range range = ranges.find(rangeId);
+      if (range == null) {
+        return createFailure(Status.UNAVAILABLE, "this server does not own range " + rangeId);
+      }
+      range.raiseReplayPriority(ReplayPriority.AWAITED_BY_READ);
+      return createFailure(Status.UNAVAILABLE, range.describeUnavailability());
+    }
+
+    private CompletableFuture<ChangePage.Builder> readSpan(Range range, ChangeSpan span) {
+      ChangeSource changes = requireNonNull(range.getStore().getChanges());
+      long floorPosition = changes.getFloorPosition();
+      long lossPosition = range.getLossBound().getPosition();
+      if (request.getMode() != Mode.READ) {
+        long position = request.getMode() == Mode.SEEK_LATEST ? closedPosition : floorPosition;
+        // The floor can be ahead of the committed changes, if a flush and a drop followed the
+        // sample.
+        return completedFuture(
+            position > closedPosition
+                ? describeUnavailability(range.getId())
+                : createPage(range, position));
+      }
+      if (span.getPosition() < floorPosition) {
+        return completedFuture(
+            createFailure(
+                Status.EXPIRED,
+                "position=%d is below floor_position=%d of %s"
+                    .formatted(span.getPosition(), floorPosition, range)));
+      }
+      if (span.getPosition() < lossPosition
+          && !request.getAcknowledgedLossPositionsList().contains(lossPosition)) {
+        return completedFuture(
+            createFailure(Status.DATA_LOST, "an operator has accepted a loss of data in " + range)
+                .setPosition(lossPosition));
+      }
+      ChangeRead read = new ChangeRead(span, closedPosition, remainingBytes);
+      return changes
+          .readChanges(read)
+          .thenApply(
+              unused -> {
+                remainingBytes = read.getRemainingBytes();
+                recordLag(range, read.getFirstTimestampMillis());
+                return createPage(range, read.getPosition())
+                    .setChanges(read.getOutput())
+                    .setComplete(read.isComplete());
+              });
+    }
+
+    private void recordLag(Range range, long timestampMillis) {
+      long lagMillis = timestampMillis == 0 ? 0 : response.getWatermarkMillis() - timestampMillis;
+      range.getReaderLag().recordLag(lagMillis, loop.getMonotonicNanos());
+    }
+
+    private static ChangePage.Builder createPage(Range range, long position) {
+      long lastEventPosition =
+          Math.max(
+              requireNonNull(range.getStore().getChanges()).getLastPosition(),
+              range.getLossBound().getPosition());
+      return ChangePage.newBuilder()
+          .setPosition(position)
+          .setMinPosition(Math.min(position, lastEventPosition));
+    }
+
+    private static ChangePage.Builder createFailure(Status status, String reason) {
+      return ChangePage.newBuilder().setStatus(status).setReason(reason);
+    }
+  }
+}

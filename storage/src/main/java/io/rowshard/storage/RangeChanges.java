@@ -1,0 +1,298 @@
+package io.rowshard.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import io.rowshard.protocol.cluster.ChangeFile;
+import io.rowshard.protocol.proto.ChangeManifest;
+import io.rowshard.protocol.proto.ChangeStream;
+import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.segment.RunFiles.Priority;
+import io.rowshard.segment.RunFiles.WriteClass;
+import io.rowshard.storage.change.ChangeFiles;
+import io.rowshard.storage.change.ChangeRead;
+import io.rowshard.storage.change.ChangeSource;
+import io.rowshard.storage.memtable.ChangeJournal;
+import io.rowshard.storage.memtable.Memtable;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The retained changes of one range: its change files, followed by the journals of its memtables. A
+ * flush writes the journal's file before its run, and both enter the manifest together. Readers pin
+ * nothing, so files leave by their age alone. Confined to the event loop.
+ */
+final class RangeChanges implements ChangeSource {
+  private static final Logger LOG = LoggerFactory.getLogger(RangeChanges.class);
+
+  /** A purge keeps its files until no reader has asked for them for this long, up to the limit. */
+  private static final long PURGE_IDLE_NANOS = SECONDS.toNanos(5);
+
+  private static final long MAX_PURGE_WAIT_NANOS = SECONDS.toNanos(60);
+
+  private final RangeState state;
+  private final ChangeFiles changeFiles;
+  private final ChangeFileCompactor compactor;
+  private final Runnable onFilesChanged;
+
+  /** Oldest first. The list never changes. */
+  private List<ChangeFile> files;
+
+  private long floorPosition;
+
+  /** The job of the running flush, until its file is installed. */
+  private ChangeFiles.@Nullable Job flushJob;
+
+  /** A purge must drop the files up to this position. */
+  private long purgePosition;
+
+  private long purgeDeadlineNanos;
+  private long purgeDueNanos;
+
+  RangeChanges(
+      RangeState state,
+      ChangeManifest manifest,
+      CompactionScheduler scheduler,
+      Runnable onFilesChanged) {
+    this.state = state;
+    this.onFilesChanged = onFilesChanged;
+    EngineContext engine = state.engine;
+    changeFiles =
+        new ChangeFiles(
+            engine.loop(), state.runContext.files(), engine.allocator(), engine.config().ioBytes());
+    files = ChangeFile.listEntries(manifest);
+    floorPosition = manifest.getFloorPosition();
+    compactor = new ChangeFileCompactor(state, this, changeFiles, scheduler);
+    compactor.handleFilesChange();
+  }
+
+  List<ChangeFile> getFiles() {
+    return files;
+  }
+
+  @Override
+  public long getFloorPosition() {
+    return Math.max(floorPosition, state.clock.getTable().getChangeStream().getStartPosition());
+  }
+
+  @Override
+  public long getLastPosition() {
+    for (Memtable memtable : state.getMemtables()) {
+      ChangeJournal journal = memtable.getJournal();
+      if (journal != null) {
+        return Math.max(journal.getLastPosition(), getFloorPosition());
+      }
+    }
+    return Math.max(getFlushedPosition(), getFloorPosition());
+  }
+
+  private long getFlushedPosition() {
+    return files.isEmpty() ? floorPosition : files.get(files.size() - 1).lastPosition();
+  }
+
+  @Override
+  public boolean hasChanges() {
+    return !files.isEmpty()
+        || state.getMemtables().stream().anyMatch(memtable -> memtable.getJournal() != null);
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return files.stream().mapToLong(file -> file.file().getLength()).sum();
+  }
+
+  @Override
+  public CompletableFuture<Void> readChanges(ChangeRead read) {
+    // The floor can pass a read while it waits for a file. Its next request then gets the error.
+    if (read.isDone() || state.tasks.isClosed() || read.getPosition() < getFloorPosition()) {
+      return completedFuture(null);
+    }
+    if (read.getPosition() < purgePosition) {
+      postponePurge();
+    }
+    if (read.getPosition() < getFlushedPosition()) {
+      ChangeFile file =
+          files.stream()
+              .filter(each -> each.lastPosition() > read.getPosition())
+              .findFirst()
+              .orElseThrow();
+      // Only a reader that a flush has just overtaken is urgent.
+      Priority priority =
+          file.lastPosition() == getFlushedPosition() ? Priority.FOREGROUND : Priority.BACKGROUND;
+      return changeFiles.readChanges(file, read, priority).thenCompose(unused -> readChanges(read));
+    }
+    for (Memtable memtable : Lists.reverse(state.getMemtables())) {
+      ChangeJournal journal = memtable.getJournal();
+      if (journal != null) {
+        read.readJournal(journal);
+      }
+    }
+    if (!read.isDone()) {
+      read.skipToEnd();
+    }
+    return completedFuture(null);
+  }
+
+  /**
+   * Writes the journal of the frozen {@code memtable}, if it has one. Failures are retried, so the
+   * future fails only after {@link #close}. {@link #installFlushedFile} must follow with the run.
+   */
+  CompletableFuture<Void> flushJournal(Memtable memtable, WriteClass writeClass) {
+    ChangeJournal journal = memtable.getJournal();
+    if (journal == null || journal.getLastPosition() <= getFlushedPosition()) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    startFlushAttempt(journal, writeClass, 0, written);
+    return written;
+  }
+
+  private void startFlushAttempt(
+      ChangeJournal journal,
+      WriteClass writeClass,
+      int failureCount,
+      CompletableFuture<Void> written) {
+    if (state.tasks.isClosed()) {
+      written.completeExceptionally(state.tasks.describeClosure());
+      return;
+    }
+    EventLoop loop = state.engine.loop();
+    ChangeFiles.Job job =
+        changeFiles.writeJournal(journal, state.engine.clock().getTimeMillis(), writeClass);
+    flushJob = job;
+    loop.observe(
+        job.getResult(),
+        file -> written.complete(null),
+        failure -> {
+          job.close();
+          flushJob = null;
+          if (Integer.bitCount(failureCount + 1) == 1 && !state.tasks.isClosed()) {
+            LOG.info(
+                "Writing a change file of range {} failed: {}", state.rangeId, failure.toString());
+          }
+          loop.schedule(
+              Flush.chooseRetryDelayNanos(state.engine, failureCount),
+              () -> startFlushAttempt(journal, writeClass, failureCount + 1, written));
+        });
+  }
+
+  /** The caller reports the change of the manifest. */
+  void installFlushedFile() {
+    ChangeFiles.Job job = flushJob;
+    if (job != null) {
+      flushJob = null;
+      ChangeFile file = job.getResult().join();
+      state.engine.metrics().changeFileBytes.increment((double) file.file().getLength());
+      files = ImmutableList.<ChangeFile>builder().addAll(files).add(file).build();
+      compactor.handleFilesChange();
+      job.close();
+    }
+  }
+
+  /** Replaces consecutive files with their concatenation. */
+  void replaceFiles(List<ChangeFile> inputs, ChangeFile output) {
+    int index = Lists.transform(files, ChangeFile::file).indexOf(inputs.get(0).file());
+    setFiles(
+        ImmutableList.<ChangeFile>builder()
+            .addAll(files.subList(0, index))
+            .add(output)
+            .addAll(files.subList(index + inputs.size(), files.size()))
+            .build());
+  }
+
+  private void setFiles(List<ChangeFile> newFiles) {
+    files = newFiles;
+    compactor.handleFilesChange();
+    onFilesChanged.run();
+  }
+
+  /** Drops the files that have expired or been purged, and some more if the disks are full. */
+  void dropObsoleteFiles() {
+    limitFileTimes();
+    int count = state.runContext.files().isClusterFull() ? files.size() / 2 : 0;
+    while (count < files.size() && isObsolete(files.get(count))) {
+      count++;
+    }
+    if (count > 0) {
+      floorPosition = files.get(count - 1).lastPosition();
+      setFiles(List.copyOf(files.subList(count, files.size())));
+    }
+  }
+
+  /** A file from a period of wrong clocks would otherwise stay until their time. */
+  private void limitFileTimes() {
+    long nowMillis = state.engine.clock().getTimeMillis();
+    if (files.stream()
+        .anyMatch(file -> file.timeMillis() > nowMillis + RangeClock.MAX_RAISE_MILLIS)) {
+      files =
+          files.stream()
+              .map(
+                  file ->
+                      new ChangeFile(
+                          file.file(),
+                          file.lastPosition(),
+                          Math.min(file.timeMillis(), nowMillis),
+                          file.indexBytes()))
+              .toList();
+    }
+  }
+
+  private boolean isObsolete(ChangeFile file) {
+    TableInfo table = state.clock.getTable();
+    ChangeStream stream = table.getChangeStream();
+    return !table.hasChangeStream()
+        || file.lastPosition() <= stream.getStartPosition()
+        || file.timeMillis() + stream.getRetentionMillis()
+            < state.engine.clock().getExpiryTimeMillis()
+        || (file.lastPosition() <= purgePosition
+            && state.engine.loop().getMonotonicNanos() >= purgeDueNanos);
+  }
+
+  /** Drops all present files once the active readers have passed them. */
+  void startPurge() {
+    purgePosition = getFlushedPosition();
+    purgeDeadlineNanos = state.engine.loop().getMonotonicNanos() + MAX_PURGE_WAIT_NANOS;
+    postponePurge();
+    compactor.handleFilesChange();
+  }
+
+  private void postponePurge() {
+    purgeDueNanos =
+        Math.min(purgeDeadlineNanos, state.engine.loop().getMonotonicNanos() + PURGE_IDLE_NANOS);
+  }
+
+  /** Returns whether a file that the latest purge must drop is left. */
+  boolean hasUnpurgedFiles() {
+    return floorPosition < purgePosition;
+  }
+
+  boolean isPurgeComplete() {
+    return !hasUnpurgedFiles() && !compactor.isCopyingDroppedFile();
+  }
+
+  /** A merged range has no file, and the higher of both floors. */
+  void addToManifest(RangeManifest.Builder manifest) {
+    long floor = Math.max(floorPosition, manifest.getChanges().getFloorPosition());
+    if (!files.isEmpty() || floor > 0) {
+      manifest.setChanges(ChangeFile.createManifest(files, floor));
+    }
+  }
+
+  void close() {
+    compactor.close();
+    ChangeFiles.Job job = flushJob;
+    if (job != null && job.getResult().isDone()) {
+      flushJob = null;
+      job.close();
+    } else if (job != null) {
+      job.cancel();
+    }
+  }
+}

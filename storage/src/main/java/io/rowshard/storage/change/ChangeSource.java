@@ -1,0 +1,24 @@
+package io.rowshard.storage.change;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The retained changes of one range. Confined to the event loop. */
+public interface ChangeSource {
+  /** Returns the highest position that is not retained. The table must have a stream. */
+  long getFloorPosition();
+
+  /** Returns a position that neither a change of the range nor its floor exceeds. */
+  long getLastPosition();
+
+  /** Returns whether a memtable or a file has a change. */
+  boolean hasChanges();
+
+  /** Returns the length of the change files. */
+  long getRetainedBytes();
+
+  /**
+   * Advances {@code read}, which must not be below the floor, until it is done or the store is
+   * closed. The future fails if a file is unreadable.
+   */
+  CompletableFuture<Void> readChanges(ChangeRead read);
+}

@@ -1,0 +1,5 @@
+/** The retained changes of ranges. The formats are described in docs/formats/changes.md. */
+@NullMarked
+package io.rowshard.storage.change;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,77 @@
+package io.rowshard.storage.memtable;
+
+import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.EntryKey;
+import io.rowshard.storage.entry.Slice;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * The changes in one memtable, in ascending order of position. It holds only their addresses,
+ * because the arena keeps every version that was added. Another thread may read it once the
+ * memtable is frozen.
+ */
+public final class ChangeJournal {
+  private static final int BYTES_PER_CHANGE = 2 * Long.BYTES + 2 * Integer.BYTES;
+
+  private final Arena arena;
+  private final KeyTable keys;
+  private final LongArrayList positions = new LongArrayList();
+  private final LongArrayList addresses = new LongArrayList();
+  private final IntArrayList lengths = new IntArrayList();
+  private final IntArrayList keyIds = new IntArrayList();
+
+  ChangeJournal(Arena arena, KeyTable keys) {
+    this.arena = arena;
+    this.keys = keys;
+  }
+
+  /**
+   * Positions descend only in the replay of a log with an accepted loss, where a copy can stand in
+   * for a lost pending record. Readers get an error for that period, and not that change.
+   */
+  void addChange(long position, int keyId, long versionAddress, int versionLength) {
+    if (positions.isEmpty() || position > getLastPosition()) {
+      positions.add(position);
+      addresses.add(versionAddress);
+      lengths.add(versionLength);
+      keyIds.add(keyId);
+    }
+  }
+
+  long getHeapBytes() {
+    return (long) BYTES_PER_CHANGE * positions.elements().length;
+  }
+
+  /** Returns at least 1. */
+  public int getChangeCount() {
+    return positions.size();
+  }
+
+  public long getPosition(int index) {
+    return positions.getLong(index);
+  }
+
+  public long getLastPosition() {
+    return getPosition(getChangeCount() - 1);
+  }
+
+  /** Returns the index of the first change above {@code position}, or the number of changes. */
+  public int findIndexAfter(long position) {
+    int index = Arrays.binarySearch(positions.elements(), 0, positions.size(), position);
+    return index >= 0 ? index + 1 : -index - 1;
+  }
+
+  /** Points {@code view} at the row key of a change. */
+  public Slice sliceRowKey(int index, Slice view) {
+    return EntryKey.sliceRowKey(keys.sliceKey(keyIds.getInt(index), view), view);
+  }
+
+  /** Appends a change in the {@link ChangeFormat}. {@code rowKey} is its {@link #sliceRowKey}. */
+  public void appendChange(int index, Slice rowKey, ByteBuilder target) {
+    int length = lengths.getInt(index);
+    target.appendLong(getPosition(index)).appendShort(rowKey.getLength()).appendInt(length);
+    arena.copy(addresses.getLong(index), length, target.append(rowKey));
+  }
+}
