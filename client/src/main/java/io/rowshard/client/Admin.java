@@ -3,6 +3,7 @@ package io.rowshard.client;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PendingRepairs;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,9 @@ import java.util.function.Consumer;
  * afterwards, from any client.
  */
 public interface Admin {
+  /** At the load of a typical fleet, this retention needs no merge of change files. */
+  Duration DEFAULT_STREAM_RETENTION = Duration.ofMinutes(25);
+
   /** Creates a table with {@link TableOptions#DEFAULT}. */
   default void createTable(String table, List<byte[]> splitKeys) {
     createTable(table, splitKeys, TableOptions.DEFAULT);
@@ -43,6 +47,20 @@ public interface Admin {
    * also applies to its copies in snapshots, and may be repeated with another name.
    */
   void declareTableOrigin(String table, String origin);
+
+  /** Enables a change stream with {@link #DEFAULT_STREAM_RETENTION}. */
+  default void enableChangeStream(String table) {
+    enableChangeStream(table, DEFAULT_STREAM_RETENTION);
+  }
+
+  /**
+   * Records every write to {@code table} that is issued after this call, and keeps it for {@code
+   * retention}, from 1 second to 24 hours. If the table has a stream, only its retention changes.
+   */
+  void enableChangeStream(String table, Duration retention);
+
+  /** Ends the table's change stream and deletes its changes. Its cursors become invalid. */
+  void disableChangeStream(String table);
 
   /** Deletes a table and its data. */
   void dropTable(String table);

@@ -8,6 +8,7 @@ import io.rowshard.protocol.cluster.UpgradeBlockers;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PendingRepairs;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,16 @@ final class BlockingAdmin implements Admin {
   @Override
   public void alterTable(String table, TableOptions expectedOptions, TableOptions options) {
     Blocking.await(admin.alterTable(table, expectedOptions, options));
+  }
+
+  @Override
+  public void enableChangeStream(String table, Duration retention) {
+    Blocking.await(admin.enableChangeStream(table, retention));
+  }
+
+  @Override
+  public void disableChangeStream(String table) {
+    Blocking.await(admin.disableChangeStream(table));
   }
 
   @Override

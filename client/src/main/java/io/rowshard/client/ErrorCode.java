@@ -54,5 +54,15 @@ public enum ErrorCode {
    * An accepted loss of data may include the idempotency key, and its repair has not finished.
    * Unlike after {@link #KEY_EXPIRED}, repeat the write later.
    */
-  REPAIR_PENDING
+  REPAIR_PENDING,
+  /** The table has no change stream. See {@link Admin#enableChangeStream}. */
+  STREAM_NOT_ENABLED,
+  /** The cursor belongs to an earlier stream, an earlier table of that name, or another cluster. */
+  STREAM_REPLACED,
+  /**
+   * Changes after the cursor are gone, because of the retention, a purge, or full or lost disks.
+   */
+  CURSOR_EXPIRED,
+  /** An operator has accepted a loss of writes after the cursor; see {@link DataLossException}. */
+  DATA_LOST
 }

@@ -10,6 +10,7 @@ import io.rowshard.client.internal.FailureOwner;
 import io.rowshard.client.internal.Flush;
 import io.rowshard.client.internal.SupervisedLoop;
 import io.rowshard.client.internal.SupervisedNetwork;
+import io.rowshard.client.internal.stream.Cursors;
 import io.rowshard.client.internal.write.PendingWrite;
 import io.rowshard.runtime.Network;
 import io.rowshard.runtime.TlsCredentials;
@@ -266,6 +267,46 @@ public final class RowshardClient implements AutoCloseable {
   /** Like {@link #resolve}, without waiting. */
   public CompletableFuture<WriteStatus> resolveAsync(WriteException failure) {
     return core.resolve(failure);
+  }
+
+  /**
+   * Returns a cursor for all keys of a table with a {@linkplain Admin#enableChangeStream change
+   * stream}. Reading needs the table's read grant.
+   */
+  public ChangeCursor createChangeCursor(String table, StartPosition start) {
+    return new ChangeCursor(Blocking.await(core.getStreams().createCursor(table, start)));
+  }
+
+  /**
+   * Divides the keys of {@code cursor} among consumers, with about the same number of ranges in
+   * each part. There are fewer than {@code consumerCount} parts if it covers fewer ranges.
+   */
+  public List<ChangeCursor> splitChangeCursor(ChangeCursor cursor, int consumerCount) {
+    return Blocking.await(core.getStreams().splitCursor(cursor.getRecord(), consumerCount)).stream()
+        .map(ChangeCursor::new)
+        .toList();
+  }
+
+  /**
+   * Joins cursors, each of whose keys keeps its position.
+   *
+   * @throws IllegalArgumentException if they share a key, or belong to different streams
+   */
+  public ChangeCursor mergeChangeCursors(List<ChangeCursor> cursors) {
+    return new ChangeCursor(
+        Cursors.mergeCursors(cursors.stream().map(ChangeCursor::getRecord).toList()));
+  }
+
+  /** Returns a reader of the changes after {@code cursor}, which fails at a gap. */
+  public ChangeReader openChangeReader(ChangeCursor cursor) {
+    return openChangeReader(cursor, ExpiryPolicy.FAIL);
+  }
+
+  /**
+   * Returns a reader of the changes after {@code cursor}. It sends nothing before its first poll.
+   */
+  public ChangeReader openChangeReader(ChangeCursor cursor, ExpiryPolicy policy) {
+    return new ChangeReader(core.getStreams().createReader(policy), cursor);
   }
 
   public Admin admin() {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.FeatureGate;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
+import io.rowshard.storage.change.PositionAllocator;
 import io.rowshard.storage.memtable.ChunkPool;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.run.ReadQueue;
@@ -29,6 +30,7 @@ record EngineContext(
     StorageMetrics metrics,
     ChunkPool chunks,
     Memtable.Workspace workspace,
+    PositionAllocator positions,
     ReadLimiter reads,
     ReadQueue singlePageReads,
     ReadQueue multiPageReads,

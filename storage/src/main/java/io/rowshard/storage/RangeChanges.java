@@ -93,6 +93,11 @@ final class RangeChanges implements ChangeSource {
     return Math.max(getFlushedPosition(), getFloorPosition());
   }
 
+  @Override
+  public long getCurrentPosition() {
+    return state.engine.positions().getLastPosition();
+  }
+
   private long getFlushedPosition() {
     return files.isEmpty() ? floorPosition : files.get(files.size() - 1).lastPosition();
   }

@@ -24,6 +24,7 @@ import io.rowshard.client.internal.read.PageRequest;
 import io.rowshard.client.internal.read.RowReader;
 import io.rowshard.client.internal.read.SelectionEncoder;
 import io.rowshard.client.internal.routing.Cluster;
+import io.rowshard.client.internal.stream.AsyncStreams;
 import io.rowshard.client.internal.write.MutationEncoder;
 import io.rowshard.client.internal.write.PendingWrite;
 import io.rowshard.client.internal.write.UnknownWrite;
@@ -58,6 +59,7 @@ public final class ClientCore {
   private final WriteDeduplicator deduplicator;
   private final Operations operations;
   private final AsyncAdmin admin;
+  private final AsyncStreams streams;
   private final Completion<Void> closed = new Completion<>(/* isBarrier= */ true);
 
   // Replaced by each restart.
@@ -101,6 +103,7 @@ public final class ClientCore {
     operations = new Operations(context, cluster);
     reader = new RowReader(context, cluster, monitor, operations);
     admin = new AsyncAdmin(context, () -> cluster, operations);
+    streams = new AsyncStreams(context, () -> cluster, () -> reader, operations);
   }
 
   /**
@@ -266,6 +269,10 @@ public final class ClientCore {
 
   public AsyncAdmin getAdmin() {
     return admin;
+  }
+
+  public AsyncStreams getStreams() {
+    return streams;
   }
 
   public ClientMetrics getMetrics() {

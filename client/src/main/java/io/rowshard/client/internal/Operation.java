@@ -149,8 +149,12 @@ public final class Operation<T> {
   }
 
   public void fail(ErrorCode code, String reason) {
+    fail(new RowshardException(code, description.get() + ": " + reason));
+  }
+
+  public void fail(RowshardException failure) {
     stopAttempts();
-    result.completeExceptionally(new RowshardException(code, description.get() + ": " + reason));
+    result.completeExceptionally(failure);
   }
 
   public void handleFailure(IOException failure) {

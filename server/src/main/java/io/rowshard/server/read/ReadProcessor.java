@@ -27,6 +27,7 @@ import io.rowshard.server.range.Grants;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeLogPosition;
 import io.rowshard.server.range.RangeTable;
+import io.rowshard.server.stream.StateScans;
 import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.storage.OverdueCellException;
 import io.rowshard.storage.ParsedSelection;
@@ -184,6 +185,9 @@ public final class ReadProcessor {
   }
 
   void startScan(Range range, ScanRequest request, Responder<ByteBuf> responder) {
+    if (!StateScans.validateRequest(range, request, responder)) {
+      return;
+    }
     if (request.getRowLimit() <= 0 || request.getByteLimit() <= 0) {
       responder.fail(
           Code.INVALID_ARGUMENT,
@@ -218,13 +222,17 @@ public final class ReadProcessor {
         request.getSerializedSize(),
         costBytes,
         (store, client, tracked) ->
-            prefetcher
-                .readPage(store, limitedRequest, responder.getCaller(), client)
-                .thenApply(
-                    body -> {
-                      tracked.setReadId(ScanPage.readSummary(body).readId());
-                      return body;
-                    }));
+            StateScans.scanPage(
+                range,
+                request,
+                () ->
+                    prefetcher
+                        .readPage(store, limitedRequest, responder.getCaller(), client)
+                        .thenApply(
+                            body -> {
+                              tracked.setReadId(ScanPage.readSummary(body).readId());
+                              return body;
+                            })));
   }
 
   public void handleCancel(CancelReadRequest request, Responder<Empty> responder) {

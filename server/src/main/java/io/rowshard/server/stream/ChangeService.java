@@ -50,7 +50,13 @@ public final class ChangeService {
   /** A request joins the open group, which writes normally make due much earlier. */
   private static final long MAX_GROUP_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
-  /** The charge for a span without changes, which bounds the spans of one step. */
+  /** A span is read in one step of the loop. */
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /** A request yields to other work after this many bytes. */
+  private static final int STEP_BYTES = 128 << 10;
+
+  /** The charge for a span without changes. */
   private static final int SPAN_BYTES = 256;
 
   private final EventLoop loop;
@@ -171,7 +177,12 @@ public final class ChangeService {
         fail(Code.PERMISSION_DENIED, denial);
         return;
       }
+      long yieldBytes = remainingBytes - STEP_BYTES;
       while (response.getPagesCount() < request.getSpansCount() && remainingBytes > 0) {
+        if (remainingBytes < yieldBytes) {
+          steps.execute(this::readSpans);
+          return;
+        }
         RangeSpan span = request.getSpans(response.getPagesCount());
         Range range = sampledRanges.get(response.getPagesCount());
         if (range != null
@@ -251,12 +262,13 @@ public final class ChangeService {
             createFailure(Status.DATA_LOST, "an operator has accepted a loss of data in " + range)
                 .setPosition(lossPosition));
       }
-      ChangeRead read = new ChangeRead(span, closedPosition, remainingBytes);
+      long pageLimit = Math.min(remainingBytes, MAX_PAGE_BYTES);
+      ChangeRead read = new ChangeRead(span, closedPosition, pageLimit);
       return changes
           .readChanges(read)
           .thenApply(
               unused -> {
-                remainingBytes = read.getRemainingBytes();
+                remainingBytes -= pageLimit - read.getRemainingBytes();
                 recordLag(range, read.getFirstTimestampMillis());
                 return createPage(range, read.getPosition())
                     .setChanges(read.getOutput())
@@ -271,9 +283,11 @@ public final class ChangeService {
 
     private static ChangePage.Builder createPage(Range range, long position) {
       long lastEventPosition =
-          Math.max(
-              requireNonNull(range.getStore().getChanges()).getLastPosition(),
-              range.getLossBound().getPosition());
+          servesChanges(range)
+              ? Math.max(
+                  requireNonNull(range.getStore().getChanges()).getLastPosition(),
+                  range.getLossBound().getPosition())
+              : position;
       return ChangePage.newBuilder()
           .setPosition(position)
           .setMinPosition(Math.min(position, lastEventPosition));

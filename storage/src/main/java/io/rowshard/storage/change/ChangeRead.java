@@ -16,8 +16,8 @@ import java.io.IOException;
  * of change files. One thread uses it at a time.
  */
 public final class ChangeRead {
-  /** The charge for a change outside the interval, so that the work of a read is bounded too. */
-  private static final int SKIPPED_CHANGE_BYTES = 32;
+  /** The least charge for a change, also outside the interval, so that work is bounded too. */
+  private static final int MIN_CHANGE_BYTES = 128;
 
   private final byte[] startKey;
   private final byte[] endKey;
@@ -81,7 +81,7 @@ public final class ChangeRead {
           && containsKey(journal.sliceRowKey(index, rowKey))) {
         journal.appendChange(index, rowKey, output);
       }
-      remainingBytes -= Math.max(SKIPPED_CHANGE_BYTES, output.getLength() - offset);
+      remainingBytes -= Math.max(MIN_CHANGE_BYTES, output.getLength() - offset);
     }
   }
 

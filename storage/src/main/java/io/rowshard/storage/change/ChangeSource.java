@@ -10,6 +10,9 @@ public interface ChangeSource {
   /** Returns a position that neither a change of the range nor its floor exceeds. */
   long getLastPosition();
 
+  /** Returns a position that the range's rows reflect now, and that each later change exceeds. */
+  long getCurrentPosition();
+
   /** Returns whether a memtable or a file has a change. */
   boolean hasChanges();
 

@@ -195,6 +195,31 @@ public final class AsyncAdmin {
                 found -> sendCommand(operation, request.setBaseMapVersion(found.getMapVersion()))));
   }
 
+  public CompletableFuture<Void> enableChangeStream(String table, Duration retention) {
+    checkArgument(
+        retention.compareTo(Duration.ofMillis(Limits.MIN_STREAM_RETENTION_MILLIS)) >= 0
+            && retention.compareTo(Duration.ofMillis(Limits.MAX_STREAM_RETENTION_MILLIS)) <= 0,
+        "retention=%s must be from 1 second to 24 hours",
+        retention);
+    return setChangeStream("enableChangeStream", table, retention.toMillis());
+  }
+
+  public CompletableFuture<Void> disableChangeStream(String table) {
+    return setChangeStream("disableChangeStream", table, /* retentionMillis= */ 0);
+  }
+
+  private CompletableFuture<Void> setChangeStream(String verb, String table, long retentionMillis) {
+    return changeTable(
+        verb,
+        table,
+        info ->
+            AdminRequest.newBuilder()
+                .setSetChangeStream(
+                    AdminRequest.SetChangeStream.newBuilder()
+                        .setTableId(info.getTableId())
+                        .setRetentionMillis(retentionMillis)));
+  }
+
   public CompletableFuture<Void> dropTable(String table) {
     return changeTable(
         "dropTable",

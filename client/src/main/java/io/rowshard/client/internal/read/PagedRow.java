@@ -18,6 +18,7 @@ final class PagedRow {
   private final RowDecoder decoder = new RowDecoder();
   private long readId = ColumnPage.NO_READ_ID;
   private int nextPageIndex;
+  private int snapshotCount;
   private long cellBytes;
 
   PagedRow(byte[] key, CellSelection selection) {
@@ -55,6 +56,7 @@ final class PagedRow {
     int pageIndex = page.readInt();
     if (pageIndex == 0) {
       decoder.clearCells();
+      snapshotCount++;
       cellBytes = 0;
     } else if (pageIndex != nextPageIndex) {
       throw new IndexOutOfBoundsException(
@@ -65,6 +67,11 @@ final class PagedRow {
     readId = nextReadId;
     nextPageIndex = pageIndex + 1;
     return readId == ColumnPage.NO_READ_ID;
+  }
+
+  /** Returns whether a later snapshot has replaced that of the first page. */
+  boolean hasRestarted() {
+    return snapshotCount > 1;
   }
 
   long getMemoryBytes() {

@@ -17,6 +17,7 @@ import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.client.RowExclusions;
 import io.rowshard.protocol.proto.CellSelection;
+import io.rowshard.protocol.proto.ChangeSpan;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.ScanRequest;
 import java.util.Arrays;
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 /** Gets and scan pages. Confined to the event loop. */
 public final class RowReader {
   /** Either whole rows, or the start of one large row. */
-  private record ScanResponse(RowPage page, @Nullable PagedRow incompleteRow) {}
+  private record ScanResponse(RowPage page, @Nullable PagedRow incompleteRow, long position) {}
+
+  /** Rows that hold exactly their changes up to {@code position}. */
+  public record CopiedPage(RowPage rows, long position) {}
 
   private final ClientContext context;
   private final RangeCaller caller;
@@ -100,35 +104,72 @@ public final class RowReader {
 
   public CompletableFuture<RowPage> scanPage(PageRequest scan, long deadlineNanos) {
     ReadHandle handle = new ReadHandle(context);
-    CompletableFuture<ScanResponse> response =
-        caller.read(
-            "scan",
-            scan.table(),
-            scan.isReversed() ? scan.endKey() : scan.startKey(),
-            routes ->
-                scan.isReversed()
-                    ? routes.countRangesBelow(scan.endKey()) - 1
-                    : routes.findRange(scan.startKey()),
-            deadlineNanos,
-            (operation, owner, routes, index) -> {
-              if (!Keys.isInRange(scan.startKey(), scan.startKey(), scan.endKey())) {
-                operation.complete(new ScanResponse(new RowPage(List.of(), null), null));
-                return;
-              }
-              byte[] rangeBound =
-                  scan.isReversed() ? routes.getStartKey(index) : routes.getEndKey(index);
-              ScanRequest.Builder request =
-                  createScanRequest(scan, routes, index).setOperationId(handle.getOperationId());
-              caller.call(
-                  handle::setChannel,
-                  operation,
-                  new Destination(owner, routes.getRangeId(index), /* isContinuation= */ false),
-                  Methods.SCAN,
-                  waitMillis -> request.setWaitMillis(waitMillis).build(),
-                  body -> decodePage(scan, body, rangeBound));
-            });
     return handle.cancelOnFailure(
-        response.thenCompose(received -> finishPage(handle, scan, received, deadlineNanos)));
+        requestPage(handle, scan, /* streamId= */ 0, deadlineNanos)
+            .thenCompose(received -> finishPage(handle, scan, received, deadlineNanos)));
+  }
+
+  /**
+   * Reads the first rows of {@code span} at a position of their change stream. The result is empty
+   * if a large row has lost its snapshot, so that the call must be repeated.
+   */
+  public CompletableFuture<Optional<CopiedPage>> copyPage(
+      String table, ChangeSpan span, long streamId, int byteLimit, long deadlineNanos) {
+    PageRequest scan =
+        new PageRequest(
+            table,
+            span.getStartKey().toByteArray(),
+            span.getEndKey().toByteArray(),
+            CellSelection.getDefaultInstance(),
+            List.of(),
+            /* isReversed= */ false,
+            /* rowLimit= */ Integer.MAX_VALUE,
+            byteLimit,
+            /* scanId= */ 0);
+    ReadHandle handle = new ReadHandle(context);
+    return handle.cancelOnFailure(
+        requestPage(handle, scan, streamId, deadlineNanos)
+            .thenCompose(
+                received ->
+                    finishPage(handle, scan, received, deadlineNanos)
+                        .thenApply(
+                            page ->
+                                received.incompleteRow != null
+                                        && received.incompleteRow.hasRestarted()
+                                    ? Optional.empty()
+                                    : Optional.of(new CopiedPage(page, received.position)))));
+  }
+
+  private CompletableFuture<ScanResponse> requestPage(
+      ReadHandle handle, PageRequest scan, long streamId, long deadlineNanos) {
+    return caller.read(
+        "scan",
+        scan.table(),
+        scan.isReversed() ? scan.endKey() : scan.startKey(),
+        routes ->
+            scan.isReversed()
+                ? routes.countRangesBelow(scan.endKey()) - 1
+                : routes.findRange(scan.startKey()),
+        deadlineNanos,
+        (operation, owner, routes, index) -> {
+          if (!Keys.isInRange(scan.startKey(), scan.startKey(), scan.endKey())) {
+            operation.complete(new ScanResponse(new RowPage(List.of(), null), null, 0));
+            return;
+          }
+          byte[] rangeBound =
+              scan.isReversed() ? routes.getStartKey(index) : routes.getEndKey(index);
+          ScanRequest.Builder request =
+              createScanRequest(scan, routes, index)
+                  .setOperationId(handle.getOperationId())
+                  .setStreamId(streamId);
+          caller.call(
+              handle::setChannel,
+              operation,
+              new Destination(owner, routes.getRangeId(index), /* isContinuation= */ false),
+              Methods.SCAN,
+              waitMillis -> request.setWaitMillis(waitMillis).build(),
+              body -> decodePage(scan, body, rangeBound, streamId != 0));
+        });
   }
 
   private ScanRequest.Builder createScanRequest(PageRequest scan, TableRoutes routes, int index) {
@@ -170,7 +211,13 @@ public final class RowReader {
   }
 
   /** {@code rangeBound} is where the scan leaves the range. */
-  private static ScanResponse decodePage(PageRequest scan, ByteBuf body, byte[] rangeBound) {
+  private static ScanResponse decodePage(
+      PageRequest scan, ByteBuf body, byte[] rangeBound, boolean hasPosition) {
+    long position = 0;
+    if (hasPosition) {
+      position = body.getLong(body.writerIndex() - Long.BYTES);
+      body.writerIndex(body.writerIndex() - Long.BYTES);
+    }
     RowPage page = ScannedRows.readPage(body);
     byte[] nextKey = page.nextStartKey() == null ? rangeBound : page.nextStartKey();
     PagedRow incompleteRow = null;
@@ -178,7 +225,7 @@ public final class RowReader {
       incompleteRow = new PagedRow(nextKey, scan.selection());
       incompleteRow.addPage(body);
     }
-    return new ScanResponse(createPage(scan, page.rows(), nextKey), incompleteRow);
+    return new ScanResponse(createPage(scan, page.rows(), nextKey), incompleteRow, position);
   }
 
   private static RowPage createPage(PageRequest scan, List<Row> rows, byte[] nextKey) {
