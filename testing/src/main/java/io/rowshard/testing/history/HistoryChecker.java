@@ -38,6 +38,17 @@ final class HistoryChecker {
   }
 
   CheckReport check() {
+    distributeOperations();
+    rows.values().forEach(this::checkRow);
+    writes.forEach(this::checkOutcome);
+    return new CheckReport(violations, computeStatistics());
+  }
+
+  NavigableMap<RowId, RowHistory> getRows() {
+    return rows;
+  }
+
+  void distributeOperations() {
     for (WriteOperation operation : writes) {
       rows.computeIfAbsent(operation.write.row(), RowHistory::new).addWrite(operation);
     }
@@ -48,9 +59,6 @@ final class HistoryChecker {
         violations.add(e.getViolation());
       }
     }
-    rows.values().forEach(this::checkRow);
-    writes.forEach(this::checkOutcome);
-    return new CheckReport(violations, computeStatistics());
   }
 
   private void checkOutcome(WriteOperation operation) {

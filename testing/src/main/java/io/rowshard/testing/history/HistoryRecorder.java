@@ -6,6 +6,7 @@ import io.rowshard.testing.history.ReadOperation.ReturnedRow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -82,9 +83,25 @@ public final class HistoryRecorder {
         session -> session.pauses.add(Range.closed(endNanos - duration.toNanos(), endNanos)));
   }
 
+  /** Returns the writes and observations of each row so far. */
+  synchronized NavigableMap<RowId, RowHistory> collectRows() {
+    HistoryChecker checker = new HistoryChecker(writes, reads, List.of(), clockErrors);
+    checker.distributeOperations();
+    return checker.getRows();
+  }
+
+  /** Returns a tick that follows all events so far. */
+  synchronized long takeTick() {
+    return nextTick++;
+  }
+
   /** Returns how many writes have succeeded so far. */
   public synchronized long getSavedWriteCount() {
     return savedWriteCount;
+  }
+
+  synchronized boolean wereClocksAlwaysCorrect() {
+    return !clockErrors.mayAffectTimestampsSince(0);
   }
 
   /** {@code clockNanos} is a reading of this recorder's clock. */
@@ -191,7 +208,7 @@ public final class HistoryRecorder {
     operation.endNanos = getElapsedNanos();
   }
 
-  private long getElapsedNanos() {
+  long getElapsedNanos() {
     return clock.getAsLong() - originNanos;
   }
 }

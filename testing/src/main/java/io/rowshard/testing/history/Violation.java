@@ -67,6 +67,12 @@ public record Violation(Kind kind, String description) {
     FALSE_HEALTH("I16"),
     /** A node stored what the previous release cannot read, before the upgrade was finalized. */
     EARLY_FORMAT("U1"),
+    /** A change stream lacks a write that took effect, or reports a gap without a cause. */
+    MISSING_CHANGE("S1"),
+    /** A change stream repeats, reorders or invents a write, or does not fold to its table. */
+    WRONG_CHANGE("S1"),
+    /** A change arrived after a watermark that covers its write. */
+    EARLY_WATERMARK("S2"),
     /** One step of an event loop did too much work. */
     LONG_STEP("I17");
 

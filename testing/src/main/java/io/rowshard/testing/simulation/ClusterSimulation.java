@@ -136,10 +136,14 @@ public final class ClusterSimulation {
   }
 
   private Result run() {
-    startClients();
+    StreamWorkload streams = new StreamWorkload(cluster, context, startClients(), clients);
+    if (choices.isChosen(0.5)) {
+      streams.startStreams();
+    }
     operator.pollStatus();
     runFaultyLoad();
     verifyLiveness();
+    streams.stopConsumers();
     if (faults.getClockFaults().wereMostClocksCorrect()) {
       faults.deliverExpiredFrames();
     } else {
@@ -176,6 +180,7 @@ public final class ClusterSimulation {
     }
     readAllRows();
     verifyTableWorkloads();
+    streams.verifyStreams(getRequestRecoveryTimeout());
     if (choices.isChosen(0.2)) {
       runBurst();
     }
@@ -250,7 +255,7 @@ public final class ClusterSimulation {
     return new Workload(config, choices.random().nextLong());
   }
 
-  private void startClients() {
+  private WorkloadConfig startClients() {
     Workload workload = createWorkload(administrator, tables);
     WideRowReader finalReader =
         new WideRowReader(context, () -> cluster.addDefaultClient("wide-row-reader"));
@@ -282,6 +287,7 @@ public final class ClusterSimulation {
       String host = role == Role.READER ? "reader" : "client-" + clients.size();
       clients.add(new SimulatedClient(cluster, host, role, workload, tableWorkloads, recorder));
     }
+    return workload.getConfig();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The history records every outcome.

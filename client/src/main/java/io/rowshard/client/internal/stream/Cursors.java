@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import java.util.zip.CRC32C;
 
 /** Encodes, divides and joins cursors. */
 public final class Cursors {

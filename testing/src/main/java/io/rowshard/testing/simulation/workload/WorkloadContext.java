@@ -63,7 +63,7 @@ public record WorkloadContext(
    * @return whether the call succeeded
    */
   @CanIgnoreReturnValue
-  <T> CompletableFuture<Boolean> observeCall(
+  public <T> CompletableFuture<Boolean> observeCall(
       CompletableFuture<T> call,
       Consumer<? super T> onSuccess,
       Consumer<RowshardException> onFailure) {
