@@ -15,6 +15,7 @@ import io.rowshard.cli.admin.ReplicaCommands;
 import io.rowshard.cli.admin.ServerStateCommands;
 import io.rowshard.cli.admin.SnapshotCommand;
 import io.rowshard.cli.admin.StatusCommand;
+import io.rowshard.cli.admin.StreamCommand;
 import io.rowshard.cli.admin.TableCommand;
 import io.rowshard.cli.admin.UpgradeCommand;
 import io.rowshard.cli.certs.CertsCommand;
@@ -75,6 +76,7 @@ public final class RowshardCommand {
           StatusCommand.class,
           TableCommand.class,
           RangeCommand.class,
+          StreamCommand.class,
           SnapshotCommand.class,
           BackupCommand.class,
           ConfigCommand.class,

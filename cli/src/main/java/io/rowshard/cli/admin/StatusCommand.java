@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import io.rowshard.cli.data.Output;
+import io.rowshard.cli.node.DurationConverter;
 import io.rowshard.client.Admin;
 import io.rowshard.client.RowshardException;
 import io.rowshard.node.http.ReplicaSummary;
 import io.rowshard.node.http.StatusReport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -47,6 +49,7 @@ public final class StatusCommand implements Callable<Integer> {
                 String.join("\n", report.replicas().actions()),
                 formatSlowestServers(report),
                 formatTables(report),
+                formatStreams(report),
                 formatBusiestRanges(report),
                 formatBusiestRows(report),
                 formatBusiestClients(report))
@@ -172,6 +175,18 @@ public final class StatusCommand implements Callable<Integer> {
                 formatLatency(table.maxWriteLatencyMillis()),
                 formatBytes(table.storedBytes()),
                 formatBytes(table.memtableBytes())));
+  }
+
+  private static String formatStreams(StatusReport report) {
+    return formatSection(
+        List.of("STREAM OF", "RETENTION", "RETAINED", "READER LAG"),
+        report.load().streams().stream(),
+        stream ->
+            List.of(
+                stream.table(),
+                DurationConverter.format(Duration.ofMillis(stream.retentionMillis())),
+                formatBytes(stream.retainedBytes()),
+                formatLatency((double) stream.readerLagMillis())));
   }
 
   private static String formatLatency(double latencyMillis) {

@@ -51,6 +51,8 @@ final class LoadReports {
             sum.getTotalWriteLatencyNanos() + load.getTotalWriteLatencyNanos())
         .setMaxWriteLatencyNanos(
             Math.max(sum.getMaxWriteLatencyNanos(), load.getMaxWriteLatencyNanos()))
+        .setRetainedChangeBytes(sum.getRetainedChangeBytes() + load.getRetainedChangeBytes())
+        .setReaderLagMillis(Math.max(sum.getReaderLagMillis(), load.getReaderLagMillis()))
         .setMemtableBytes(sum.getMemtableBytes() + load.getMemtableBytes());
   }
 

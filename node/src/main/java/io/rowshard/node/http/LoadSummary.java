@@ -7,6 +7,7 @@ import io.rowshard.protocol.Keys;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LoadReport;
 import io.rowshard.protocol.proto.RowLoad;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableLoad;
 import io.rowshard.protocol.proto.TableSize;
 import java.util.Comparator;
@@ -15,7 +16,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The load of the servers' last windows, by table, row and client. */
-public record LoadSummary(List<Table> tables, List<Row> busiestRows, List<Client> busiestClients) {
+public record LoadSummary(
+    List<Table> tables,
+    List<ChangeStream> streams,
+    List<Row> busiestRows,
+    List<Client> busiestClients) {
   /** One table. The latencies are 0 if it took no write. */
   public record Table(
       int id,
@@ -28,6 +33,10 @@ public record LoadSummary(List<Table> tables, List<Row> busiestRows, List<Client
       double maxWriteLatencyMillis,
       long storedBytes,
       long memtableBytes) {}
+
+  /** One table's change stream. The lag is 0 if no change was delivered. */
+  public record ChangeStream(
+      String table, long retentionMillis, long retainedBytes, long readerLagMillis) {}
 
   /** One row. Its key is null if the reader may not see keys, and ends in "..." if it is long. */
   public record Row(String table, @Nullable String key, double rowsPerSecond) {}
@@ -50,6 +59,14 @@ public record LoadSummary(List<Table> tables, List<Row> busiestRows, List<Client
                         status.getTableSizesOrDefault(id, TableSize.getDefaultInstance()),
                         loads.getOrDefault(id, TableLoad.getDefaultInstance())))
             .sorted(Comparator.comparing(Table::name))
+            .toList(),
+        status.getTablesList().stream()
+            .filter(table -> table.hasChangeStream() && tableNames.containsKey(table.getTableId()))
+            .map(
+                table ->
+                    convertStream(
+                        table,
+                        loads.getOrDefault(table.getTableId(), TableLoad.getDefaultInstance())))
             .toList(),
         report.getBusiestRowsList().stream()
             .filter(row -> tableNames.containsKey(row.getTableId()))
@@ -83,6 +100,14 @@ public record LoadSummary(List<Table> tables, List<Row> busiestRows, List<Client
         roundToTenths(load.getMaxWriteLatencyNanos() / 1e6),
         size.getStoredBytes(),
         load.getMemtableBytes());
+  }
+
+  private static ChangeStream convertStream(TableInfo table, TableLoad load) {
+    return new ChangeStream(
+        table.getName(),
+        table.getChangeStream().getRetentionMillis(),
+        load.getRetainedChangeBytes(),
+        load.getReaderLagMillis());
   }
 
   private static String formatKey(RowLoad row) {

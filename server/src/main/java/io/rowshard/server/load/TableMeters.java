@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.Timer;
 import io.rowshard.protocol.proto.TableLoad;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;
+import io.rowshard.storage.change.ChangeSource;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -28,6 +29,8 @@ final class TableMeters {
   private long readCount;
   private long storedBytes;
   private long memtableBytes;
+  private long retainedChangeBytes;
+  private long readerLagMillis;
   private int rangeCount;
 
   // The current window.
@@ -52,6 +55,14 @@ final class TableMeters {
                 "stored.bytes", "One copy of the open ranges' runs", table -> table.storedBytes),
             createGauge(
                 "memtable.bytes", "Memory of active memtables", table -> table.memtableBytes),
+            createGauge(
+                "stream.retained.bytes",
+                "One copy of the change files",
+                table -> table.retainedChangeBytes),
+            createGauge(
+                "stream.reader.lag.millis",
+                "Highest age of a change at its delivery",
+                table -> table.readerLagMillis),
             createGauge("ranges", "Ranges open on this server", table -> table.rangeCount));
   }
 
@@ -84,10 +95,15 @@ final class TableMeters {
     double readsPerSecond = 0;
     storedBytes = 0;
     memtableBytes = 0;
+    retainedChangeBytes = 0;
+    readerLagMillis = 0;
     for (Range range : ranges) {
       readsPerSecond += range.getLoad().getReadsPerSecond();
       storedBytes += range.getStore().getStoredBytes();
       memtableBytes += range.getStore().getActiveMemtableBytes();
+      ChangeSource changes = range.getStore().getChanges();
+      retainedChangeBytes += changes == null ? 0 : changes.getRetainedBytes();
+      readerLagMillis = Math.max(readerLagMillis, range.getLoad().takeMaxReaderLagMillis());
     }
     rangeCount = ranges.size();
     readCount += Math.round(readsPerSecond * windowSeconds);
@@ -99,6 +115,8 @@ final class TableMeters {
             .setWriteRequestCount(requestCount)
             .setTotalWriteLatencyNanos(totalLatencyNanos)
             .setMaxWriteLatencyNanos(maxLatencyNanos)
+            .setRetainedChangeBytes(retainedChangeBytes)
+            .setReaderLagMillis(readerLagMillis)
             .setMemtableBytes(memtableBytes);
     startRowCount = rowCount;
     startByteCount = byteCount;

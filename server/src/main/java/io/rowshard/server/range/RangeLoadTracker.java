@@ -20,6 +20,7 @@ public final class RangeLoadTracker {
   private long rowCount;
   private long byteCount;
   private long readCount;
+  private long maxReaderLagMillis;
   private double rowsPerSecond;
   private double bytesPerSecond;
   private double readsPerSecond;
@@ -78,5 +79,17 @@ public final class RangeLoadTracker {
 
   public double getBytesPerSecond() {
     return bytesPerSecond;
+  }
+
+  /** Notes the age of a change at its delivery to a reader. */
+  public void recordReaderLag(long lagMillis) {
+    maxReaderLagMillis = Math.max(maxReaderLagMillis, lagMillis);
+  }
+
+  /** Returns the highest lag since the previous call, or 0 if no change was delivered. */
+  public long takeMaxReaderLagMillis() {
+    long lagMillis = maxReaderLagMillis;
+    maxReaderLagMillis = 0;
+    return lagMillis;
   }
 }

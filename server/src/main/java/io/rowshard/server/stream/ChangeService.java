@@ -278,7 +278,7 @@ public final class ChangeService {
 
     private void recordLag(Range range, long timestampMillis) {
       long lagMillis = timestampMillis == 0 ? 0 : response.getWatermarkMillis() - timestampMillis;
-      range.getReaderLag().recordLag(lagMillis, loop.getMonotonicNanos());
+      range.getLoad().recordReaderLag(lagMillis);
     }
 
     private static ChangePage.Builder createPage(Range range, long position) {

@@ -50,8 +50,8 @@ final class BlockIndex {
   }
 
   void addBlock(long lastPosition, int length) {
-    lastPositions.add(lastPosition);
     offsets.add(getEndOffset() + length);
+    lastPositions.add(lastPosition);
   }
 
   void addBlocks(BlockIndex later) {

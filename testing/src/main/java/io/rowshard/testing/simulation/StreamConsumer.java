@@ -1,5 +1,6 @@
 package io.rowshard.testing.simulation;
 
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
