@@ -144,6 +144,9 @@ public final class ClusterSimulation {
     runFaultyLoad();
     verifyLiveness();
     streams.stopConsumers();
+    if (streams.hasConsumers() && choices.isChosen(0.6)) {
+      streams.verifyStreams(getRequestRecoveryTimeout());
+    }
     if (faults.getClockFaults().wereMostClocksCorrect()) {
       faults.deliverExpiredFrames();
     } else {

@@ -1,6 +1,5 @@
 package io.rowshard.testing.simulation;
 
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 

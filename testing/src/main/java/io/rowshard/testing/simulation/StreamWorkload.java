@@ -1,5 +1,6 @@
 package io.rowshard.testing.simulation;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class StreamWorkload {
   private final Duration retention;
 
   private final ListMultimap<String, StreamConsumer> consumersByTable = LinkedListMultimap.create();
+  private final Supplier<ClientCore> verifier;
   private boolean isStopped;
 
   StreamWorkload(
@@ -49,6 +52,7 @@ final class StreamWorkload {
     this.workload = workload;
     this.clients = clients;
     choices = context.choices();
+    verifier = Suppliers.memoize(() -> cluster.addDefaultClient("stream-verifier"));
     retention = choices.isChosen(0.35) ? choices.chooseDuration(1_000, 10_000) : LONG_RETENTION;
   }
 
@@ -108,16 +112,21 @@ final class StreamWorkload {
   private StreamConsumer addConsumer(String table, StartPosition start) {
     StreamConsumer consumer =
         new StreamConsumer(
-            table, start, context, choices.chooseElement(clients)::getCore, this::mayExpire);
+            table, start, context, choices.chooseElement(clients)::getCore, () -> mayExpire(table));
     consumersByTable.put(table, consumer);
     consumer.start();
     return consumer;
   }
 
-  private boolean mayExpire() {
+  private boolean mayExpire(String table) {
     Counts counts = context.counts();
     return !retention.equals(LONG_RETENTION)
+        || cluster.getMetadata().hasPurgeStarted(table)
         || counts.get("fault.full_disk") + counts.get("lasting_fault.full_disk") > 0;
+  }
+
+  boolean hasConsumers() {
+    return !consumersByTable.isEmpty();
   }
 
   /** The consumers fall behind from here on, until {@link #verifyStreams}. */
@@ -128,12 +137,9 @@ final class StreamWorkload {
 
   /** The cluster must be healthy, and the load must have ended. */
   void verifyStreams(Duration timeout) {
-    if (consumersByTable.isEmpty()) {
-      return;
-    }
-    ClientCore scanner = cluster.addDefaultClient("stream-verifier");
+
     for (String table : consumersByTable.keySet()) {
-      cluster.waitUntilAbsent(() -> verifyTable(scanner, table, timeout), timeout);
+      cluster.waitUntilAbsent(() -> verifyTable(verifier.get(), table, timeout), timeout);
     }
   }
 
