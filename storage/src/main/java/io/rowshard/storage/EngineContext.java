@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.FeatureGate;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
-import io.rowshard.storage.change.PositionAllocator;
 import io.rowshard.storage.memtable.ChunkPool;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.run.ReadQueue;

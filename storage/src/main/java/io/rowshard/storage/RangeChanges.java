@@ -14,8 +14,6 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.segment.RunFiles.WriteClass;
 import io.rowshard.storage.change.ChangeFiles;
-import io.rowshard.storage.change.ChangeRead;
-import io.rowshard.storage.change.ChangeSource;
 import io.rowshard.storage.memtable.ChangeJournal;
 import io.rowshard.storage.memtable.Memtable;
 import java.util.List;

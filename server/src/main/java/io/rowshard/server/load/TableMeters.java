@@ -11,7 +11,7 @@ import io.micrometer.core.instrument.Timer;
 import io.rowshard.protocol.proto.TableLoad;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;
-import io.rowshard.storage.change.ChangeSource;
+import io.rowshard.storage.ChangeSource;
 import java.util.List;
 import java.util.function.ToLongFunction;
 

@@ -8,6 +8,7 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.segment.RunFiles.WriteClass;
+import io.rowshard.storage.ChangeRead;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.memtable.ChangeJournal;

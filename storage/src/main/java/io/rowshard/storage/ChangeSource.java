@@ -1,4 +1,4 @@
-package io.rowshard.storage.change;
+package io.rowshard.storage;
 
 import java.util.concurrent.CompletableFuture;
 

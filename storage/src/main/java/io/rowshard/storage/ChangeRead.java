@@ -1,4 +1,4 @@
-package io.rowshard.storage.change;
+package io.rowshard.storage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -86,7 +86,7 @@ public final class ChangeRead {
   }
 
   /** As {@link #readJournal}, for the whole of a decompressed block. */
-  void readBlock(byte[] block) throws IOException {
+  public void readBlock(byte[] block) throws IOException {
     for (int offset = 0; offset < block.length; ) {
       int length = measureChange(block, offset);
       long changePosition = Bytes.getLong(block, offset);

@@ -1,4 +1,4 @@
-package io.rowshard.storage.change;
+package io.rowshard.storage;
 
 import static com.google.common.base.Preconditions.checkState;
 
