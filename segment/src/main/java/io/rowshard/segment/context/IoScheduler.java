@@ -118,6 +118,11 @@ public final class IoScheduler {
     return result;
   }
 
+  /** Returns whether no background operation is running or waiting. */
+  public boolean isBackgroundIdle() {
+    return runningBackgroundBytes == 0 && findNextQueue() == null;
+  }
+
   /** Completes when the oldest running operation has ended in any way, or now if there is none. */
   public CompletableFuture<?> awaitProgress() {
     return runningOperations.isEmpty()

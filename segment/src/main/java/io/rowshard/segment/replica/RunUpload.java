@@ -91,8 +91,8 @@ final class RunUpload {
     long firstBlockIndex = blockCount;
     blockCount += source.readableBytes() / BLOCK_BYTES;
     complete = request.last();
-    ReplicaName describedRun = complete && recycledName != null ? getFinalName() : null;
-    int tailBytes = describedRun == null ? 0 : (getMaxPaddingCount(blockCount) + 1) * BLOCK_BYTES;
+    int tailBytes =
+        complete && recycledName != null ? (getMaxPaddingCount(blockCount) + 1) * BLOCK_BYTES : 0;
     ByteBuffer blocks =
         disk.buffers.acquire(Math.min(source.readableBytes() + tailBytes, MAX_BUFFER_BYTES));
     source.getBytes(source.readerIndex(), blocks.limit(source.readableBytes()));
@@ -104,20 +104,25 @@ final class RunUpload {
           case MERGE, CODED, RECLAMATION -> IoClass.MERGE;
           case REPAIR -> IoClass.REPAIR;
         };
+    ReplicaName finalName = complete ? getFinalName() : null;
+    // The syncs take long but transfer little, so they occupy the scheduler's window only while
+    // nothing else needs it. That saves a second task.
+    boolean isSingleTask = lastOperation.isDone() && scheduler.isBackgroundIdle();
+    LocalDisk.Task task =
+        () -> {
+          writeBlocks(blocks, firstBlockIndex, finalName);
+          if (finalName != null && isSingleTask) {
+            publishFile(finalName);
+          }
+        };
     lastOperation =
         lastOperation
             .thenCompose(
                 previous ->
                     scheduler.schedule(
-                        ioClass,
-                        blocks.remaining(),
-                        () ->
-                            submitUnlessAborted(
-                                () -> writeBlocks(blocks, firstBlockIndex, describedRun))))
+                        ioClass, blocks.remaining(), () -> submitUnlessAborted(task)))
             .whenComplete((written, failure) -> disk.buffers.release(blocks));
-    if (complete) {
-      // The syncs take long but transfer little, so they do not occupy the scheduler's window.
-      ReplicaName finalName = getFinalName();
+    if (finalName != null && !isSingleTask) {
       lastOperation =
           lastOperation.thenCompose(written -> submitUnlessAborted(() -> publishFile(finalName)));
     }
@@ -148,9 +153,8 @@ final class RunUpload {
             });
   }
 
-  /** The descriptor of {@code describedRun}, if that is not null, ends a recycled file. */
-  private void writeBlocks(
-      ByteBuffer blocks, long firstBlockIndex, @Nullable ReplicaName describedRun)
+  /** {@code finalName} is null unless these are the last blocks. */
+  private void writeBlocks(ByteBuffer blocks, long firstBlockIndex, @Nullable ReplicaName finalName)
       throws IOException {
     long invalidBlockIndex = format.findInvalidBlock(blocks, firstBlockIndex);
     if (invalidBlockIndex >= 0) {
@@ -164,8 +168,8 @@ final class RunUpload {
     }
     long offset = firstBlockIndex * BLOCK_BYTES;
     fileBlockCount = firstBlockIndex + blocks.remaining() / BLOCK_BYTES;
-    if (describedRun != null && isRecycled) {
-      writeLastBlocks(file, offset, blocks, describedRun);
+    if (finalName != null && isRecycled) {
+      writeLastBlocks(file, offset, blocks, finalName);
     } else if (blocks.hasRemaining()) {
       file.write(offset, blocks);
     }
