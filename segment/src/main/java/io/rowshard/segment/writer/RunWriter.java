@@ -133,7 +133,9 @@ final class RunWriter implements RunFiles.Writer {
 
   @Override
   public void close() {
-    abort(new IOException("the writer of run " + ReplicaName.formatId(fileId) + " is closed"));
+    if (!result.isDone()) {
+      abort(new IOException("the writer of run " + ReplicaName.formatId(fileId) + " is closed"));
+    }
     writer.fileIds().release(fileId);
     onClose.accept(this);
   }

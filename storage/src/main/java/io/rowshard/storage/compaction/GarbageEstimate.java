@@ -35,6 +35,8 @@ public final class GarbageEstimate {
   /** A code is a logarithm to this base. It covers 1 to 10^13, with an error of at most 1.5%. */
   private static final double CODE_BASE = 1.03;
 
+  private static final double LOG_OF_CODE_BASE = StrictMath.log(CODE_BASE);
+
   private static final double[] VALUES_BY_CODE =
       IntStream.range(0, NOT_HIDDEN).mapToDouble(code -> StrictMath.pow(CODE_BASE, code)).toArray();
 
@@ -64,7 +66,7 @@ public final class GarbageEstimate {
   }
 
   private static long encodeValue(double value) {
-    long code = Math.round(StrictMath.log(value) / StrictMath.log(CODE_BASE));
+    long code = Math.round(StrictMath.log(value) / LOG_OF_CODE_BASE);
     return Math.max(0, Math.min(NOT_HIDDEN - 1, code));
   }
 
@@ -83,10 +85,19 @@ public final class GarbageEstimate {
 
   /** Records what the run of the {@code newer} estimate overwrites or deletes. */
   public void compareWith(GarbageEstimate newer) {
+    long[] newerItems = newer.items;
     double hiddenBytes = 0;
+    int newerIndex = 0;
     for (int index = 0; index < items.length; index++) {
       long item = items[index];
-      int newerCode = Math.min(getCode(item, NEWER_WEIGHT_SHIFT), newer.findHidingWeightCode(item));
+      long hidingKey = (item & KEY_MASK) | HIDES_OLDER;
+      while (newerIndex < newerItems.length && newerItems[newerIndex] < hidingKey) {
+        newerIndex++;
+      }
+      int newerCode = getCode(item, NEWER_WEIGHT_SHIFT);
+      if (newerIndex < newerItems.length && (newerItems[newerIndex] & KEY_MASK) == hidingKey) {
+        newerCode = Math.min(newerCode, getCode(newerItems[newerIndex], WEIGHT_SHIFT));
+      }
       if (newerCode != NOT_HIDDEN) {
         items[index] = (item & ~CODE_MASK) | newerCode;
         hiddenBytes +=
@@ -96,15 +107,5 @@ public final class GarbageEstimate {
     }
     // An overwritten cell of a deleted row counts twice, which only advances a merge.
     hiddenShare = Math.min(1, hiddenBytes / totalBytes);
-  }
-
-  /** Returns the weight's code of the item that hides {@code olderItem}, or {@link #NOT_HIDDEN}. */
-  private int findHidingWeightCode(long olderItem) {
-    long key = (olderItem & KEY_MASK) | HIDES_OLDER;
-    int result = Arrays.binarySearch(items, key);
-    int index = result >= 0 ? result : -result - 1;
-    return index < items.length && (items[index] & KEY_MASK) == key
-        ? getCode(items[index], WEIGHT_SHIFT)
-        : NOT_HIDDEN;
   }
 }
