@@ -1,15 +1,14 @@
 package io.rowshard.storage.run;
 
+import com.google.common.math.Quantiles;
 import io.rowshard.protocol.proto.GarbageSample;
 import io.rowshard.protocol.proto.SampledItem;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionCursor;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * Samples a run's cells and rows by their hashes, so that different runs select the same ones. Some
@@ -27,16 +26,16 @@ final class GarbageSampleBuilder {
 
   private final Reservoir cellsBySize = new Reservoir(/* isWeighted= */ true);
   private final Reservoir rowsBySize = new Reservoir(/* isWeighted= */ true);
-  private final Kind value = createHidingKind(cellsBySize);
-  private final Kind tombstone = createHidingKind(cellsBySize);
-  private final Kind rowDelete = createHidingKind(rowsBySize);
+  private final Reservoir uniformValues = new Reservoir(/* isWeighted= */ false);
+  private final Reservoir uniformTombstones = new Reservoir(/* isWeighted= */ false);
+  private final Reservoir uniformRowDeletes = new Reservoir(/* isWeighted= */ false);
+  private final Kind value = new Kind(/* hidesOlder= */ true, List.of(cellsBySize, uniformValues));
+  private final Kind tombstone =
+      new Kind(/* hidesOlder= */ true, List.of(cellsBySize, uniformTombstones));
+  private final Kind rowDelete =
+      new Kind(/* hidesOlder= */ true, List.of(rowsBySize, uniformRowDeletes));
   private final Kind rowUpdate = new Kind(/* hidesOlder= */ false, List.of(rowsBySize));
   private long tombstoneBytes;
-
-  private static Kind createHidingKind(Reservoir bySize) {
-    return new Kind(
-        /* hidesOlder= */ true, List.of(bySize, new Reservoir(/* isWeighted= */ false)));
-  }
 
   /** {@code rawBytes} includes the cell's share of its entry's key and headers. */
   void addCell(long keyHash, VersionCursor cell, long rawBytes) {
@@ -59,16 +58,20 @@ final class GarbageSampleBuilder {
   }
 
   GarbageSample buildSample() {
-    SortedMap<Long, SampledItem> itemsByHash = new TreeMap<>();
-    for (Kind kind : List.of(value, tombstone, rowDelete)) {
-      for (Reservoir reservoir : kind.reservoirs) {
-        reservoir.items.forEach(item -> itemsByHash.put(item.hash, encodeItem(item)));
+    List<Item> items = new ArrayList<>();
+    for (Reservoir reservoir :
+        List.of(cellsBySize, rowsBySize, uniformValues, uniformTombstones, uniformRowDeletes)) {
+      reservoir.discardExcessItems();
+      items.addAll(reservoir.items);
+    }
+    items.sort(Comparator.comparingLong(Item::hash));
+    GarbageSample.Builder sample = GarbageSample.newBuilder().setTombstoneBytes(tombstoneBytes);
+    for (int index = 0; index < items.size(); index++) {
+      if (index == 0 || items.get(index).hash != items.get(index - 1).hash) {
+        sample.addItems(encodeItem(items.get(index)));
       }
     }
-    return GarbageSample.newBuilder()
-        .addAllItems(itemsByHash.values())
-        .setTombstoneBytes(tombstoneBytes)
-        .build();
+    return sample.build();
   }
 
   private static SampledItem encodeItem(Item item) {
@@ -84,29 +87,43 @@ final class GarbageSampleBuilder {
         .build();
   }
 
-  /** Keeps the items of least rank: the hash, as a fraction in (0, 1], divided by the weight. */
+  /**
+   * Keeps the items of least rank: the hash, as a fraction in (0, 1], divided by the weight. It
+   * discards the others in batches, which costs less than a heap.
+   */
   private static final class Reservoir {
     private final boolean isWeighted;
-    private final PriorityQueue<Item> items =
-        new PriorityQueue<>(
-            Comparator.comparingDouble((Item item) -> computeRank(item.hash, item.rawBytes))
-                .reversed());
+    private final int maxCount;
+    private final List<Item> items = new ArrayList<>();
 
     /** The least rank of an item that was left out. */
     private double thresholdRank = Double.POSITIVE_INFINITY;
 
     Reservoir(boolean isWeighted) {
       this.isWeighted = isWeighted;
+      maxCount = isWeighted ? SIZE_SAMPLE_COUNT : UNIFORM_SAMPLE_COUNT;
     }
 
     void offerItem(long hash, long rawBytes, Kind kind) {
       if (computeRank(hash, rawBytes) < thresholdRank) {
         items.add(new Item(hash, rawBytes, kind));
-        if (items.size() > (isWeighted ? SIZE_SAMPLE_COUNT : UNIFORM_SAMPLE_COUNT)) {
-          Item evicted = items.remove();
-          thresholdRank = computeRank(evicted.hash, evicted.rawBytes);
+        if (items.size() == 4 * maxCount) {
+          discardExcessItems();
         }
       }
+    }
+
+    void discardExcessItems() {
+      if (items.size() <= maxCount) {
+        return;
+      }
+      double[] ranks = new double[items.size()];
+      for (int index = 0; index < ranks.length; index++) {
+        ranks[index] = computeRank(items.get(index).hash, items.get(index).rawBytes);
+      }
+      // Selects the rank at sorted index maxCount, in linear time.
+      thresholdRank = Quantiles.scale(ranks.length - 1).index(maxCount).computeInPlace(ranks);
+      items.removeIf(item -> computeRank(item.hash, item.rawBytes) >= thresholdRank);
     }
 
     double computeProbability(long rawBytes) {
