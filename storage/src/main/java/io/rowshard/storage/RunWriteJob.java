@@ -188,7 +188,8 @@ final class RunWriteJob {
     return new RunBuilder(
         state.runContext,
         state.engine.allocator(),
-        isFlush ? config.getFlushLayout() : config.getMergeLayout());
+        isFlush ? config.getFlushLayout() : config.getMergeLayout(),
+        !state.getRuns().stream().allMatch(Run::hasGarbageSample));
   }
 
   void start(CompletableFuture<byte[]> checkpoint) {

@@ -23,6 +23,7 @@ import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.RunSample;
 import io.rowshard.protocol.proto.SampledRow;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.RangeStore.Result;
@@ -42,6 +43,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads stored runs and redo records of each format version, intact and damaged. */
@@ -109,6 +111,20 @@ class RunFormatTest {
     fixture.simulation.await(open(fixture, file, summary));
     assertThat(toText(fixture.store.takeCheckpoint())).isEqualTo("sessions");
     assertExpectedContents();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"run-v3.hex, 1", "run-v4-hashed-key.hex, 0"})
+  void flushSamplesRowsOnlyBesideARunWithoutAGarbageSample(String resource, int expectedRowCount) {
+    List<byte[]> lines = readResource(resource);
+    fixture.simulation.await(open(fixture, lines.get(0), lines.get(1)));
+
+    fixture.apply(TestMutation.put("new", "c", "value"));
+    fixture.flush();
+
+    RunSample sample = fixture.simulation.await(fixture.openRun(1).loadSample(Priority.BACKGROUND));
+    assertThat(sample.getRowsCount()).isEqualTo(expectedRowCount);
+    assertThat(sample.getGarbage().getItemsCount()).isEqualTo(2);
   }
 
   @Test

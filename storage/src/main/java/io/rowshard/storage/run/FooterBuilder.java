@@ -26,6 +26,7 @@ final class FooterBuilder {
   /** Has no gaps, which would only separate the keys of different rows. */
   private final KeyIntervalBuilder keyIntervals = new KeyIntervalBuilder(1, 0);
 
+  private final boolean hasRowSample;
   private final PriorityQueue<SampledRow> sample = new PriorityQueue<>(HASH_ORDER.reversed());
   private final GarbageSampleBuilder garbage = new GarbageSampleBuilder();
   private final VersionCursor cell = new VersionCursor();
@@ -46,7 +47,8 @@ final class FooterBuilder {
   private long maxRowCellMillis;
   private long maxKeyCellMillis;
 
-  FooterBuilder(int minGapRatio) {
+  FooterBuilder(int minGapRatio, boolean hasRowSample) {
+    this.hasRowSample = hasRowSample;
     rowIntervals = new KeyIntervalBuilder(minGapRatio, KeyIntervalBuilder.MAX_GAP_COUNT);
   }
 
@@ -66,7 +68,9 @@ final class FooterBuilder {
     statistics.setEntryCount(statistics.getEntryCount() + 1);
     statistics.setNewestTimestampMillis(
         Math.max(statistics.getNewestTimestampMillis(), timestampMillis));
-    if (isRow && (sample.size() < SAMPLED_ROW_COUNT || keyHash < sample.element().getKeyHash())) {
+    if (isRow
+        && hasRowSample
+        && (sample.size() < SAMPLED_ROW_COUNT || keyHash < sample.element().getKeyHash())) {
       sampledRow =
           SampledRow.newBuilder()
               .setKeyHash(keyHash)

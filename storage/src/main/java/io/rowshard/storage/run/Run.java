@@ -113,6 +113,10 @@ public final class Run {
     return reader.loadIntervals(priority);
   }
 
+  public boolean hasGarbageSample() {
+    return RunSummary.hasGarbageSample(getInfo().getSummary());
+  }
+
   /** Reads the hash sample, which is empty in format versions 1 and 2. */
   public CompletableFuture<RunSample> loadSample(Priority priority) {
     return reader.loadSample(priority);

@@ -87,12 +87,14 @@ public final class RunBuilder {
   private RunFooter footer = RunFooter.getDefaultInstance();
   private int footerBytes;
 
-  public RunBuilder(RunContext context, ByteBufAllocator allocator, Layout layout) {
+  /** {@code hasRowSample} is for a range with a run that lacks {@link Run#hasGarbageSample}. */
+  public RunBuilder(
+      RunContext context, ByteBufAllocator allocator, Layout layout, boolean hasRowSample) {
     this.context = context;
     this.allocator = allocator;
     this.layout = layout;
     runId = context.cache().allocateRunId();
-    footerBuilder = new FooterBuilder(layout.minGapRatio);
+    footerBuilder = new FooterBuilder(layout.minGapRatio, hasRowSample);
   }
 
   /** Grows a section in proportion to a long key, because an index in memory has a key for each. */

@@ -40,6 +40,12 @@ public record RunSummary(
   public static final long NO_TIMESTAMP = 0;
 
   private static final int FIRST_VERSION_WITH_FOOTER = 3;
+  private static final int FIRST_VERSION_WITH_GARBAGE_SAMPLE = 4;
+
+  /** {@code bytes} is a valid summary, so its first byte is the format version. */
+  static boolean hasGarbageSample(ByteString bytes) {
+    return bytes.byteAt(0) >= FIRST_VERSION_WITH_GARBAGE_SAMPLE;
+  }
 
   public boolean hasHashedKeys() {
     return hashedKeyBytes > 0;
