@@ -30,6 +30,7 @@
     <module>coordinator</module>
     <module>node</module>
     <module>benchmark</module>
+    <module>gateway</module>
     <module>cli</module>
     <module>testing</module>
     <module>hbase</module>
@@ -143,6 +144,11 @@
       <dependency>
         <groupId>io.rowshard</groupId>
         <artifactId>rowshard-benchmark</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rowshard</groupId>
+        <artifactId>rowshard-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -26,6 +26,12 @@
       <groupId>io.rowshard</groupId>
       <artifactId>rowshard-benchmark</artifactId>
     </dependency>
+    <!-- bin/rowshard adds these jars only for the gateway command. -->
+    <dependency>
+      <groupId>io.rowshard</groupId>
+      <artifactId>rowshard-gateway</artifactId>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>

@@ -29,6 +29,11 @@
       <artifactId>rowshard-simulator</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.rowshard</groupId>
+      <artifactId>rowshard-gateway</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.javassist</groupId>
       <artifactId>javassist</artifactId>
       <version>3.33.0-GA</version>

@@ -17,8 +17,15 @@
         <include>deploy/*.*</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>gateway/src/main/proto/**</include>
         <include>journal/**</include>
+        <include>python/pyproject.toml</include>
+        <include>python/src/**</include>
       </includes>
+      <excludes>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>**/node_modules/**</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>..</directory>
@@ -32,6 +39,10 @@
     <fileSet>
       <directory>../cli/target/lib</directory>
       <outputDirectory>lib</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../gateway/target/lib</directory>
+      <outputDirectory>gateway</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>../client-shaded/target/lib</directory>

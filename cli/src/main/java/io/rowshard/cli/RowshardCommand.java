@@ -21,6 +21,7 @@ import io.rowshard.cli.admin.UpgradeCommand;
 import io.rowshard.cli.certs.CertsCommand;
 import io.rowshard.cli.data.ByteEncoding;
 import io.rowshard.cli.data.ExportCommand;
+import io.rowshard.cli.data.GatewayCommand;
 import io.rowshard.cli.data.ImportCommand;
 import io.rowshard.cli.data.ReadCommands;
 import io.rowshard.cli.data.WriteCommands;
@@ -101,6 +102,7 @@ public final class RowshardCommand {
           UpgradeCommand.class,
           ServerCommand.class,
           CoordinatorCommand.class,
+          GatewayCommand.class,
           WaitReadyCommand.class,
           BenchCommand.class,
           CertsCommand.class,

@@ -89,7 +89,9 @@ public final class NodeLauncher {
           case SERVER -> startServer(disk);
           case COORDINATOR -> startCoordinator();
         };
-    new ProcessMetrics(registry).registerMeters(config, credentials, state);
+    ProcessMetrics metrics = new ProcessMetrics(registry);
+    metrics.registerMeters(credentials, state);
+    metrics.registerDiskMeters(config.getDataDirectory().toFile());
     new MonitoringEndpoint(runtime.getEventLoop(), state, registry::scrape)
         .listen(
             config.getHttpAddress(),

@@ -6,7 +6,6 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.rowshard.node.config.NodeConfig;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.File;
 import java.lang.management.GarbageCollectorMXBean;
@@ -20,8 +19,11 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The meters that every node has. They are read on the event loop, so each must be cheap. */
-final class ProcessMetrics {
+/**
+ * The meters that every node and gateway has. They are read on the event loop, so each must be
+ * cheap.
+ */
+public final class ProcessMetrics {
   /** Micrometer holds a function counter's subject weakly, so these fields keep them alive. */
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -36,12 +38,11 @@ final class ProcessMetrics {
       Executors.newSingleThreadScheduledExecutor(
           new ThreadFactoryBuilder().setNameFormat("metrics").setDaemon(true).build());
 
-  ProcessMetrics(MeterRegistry registry) {
+  public ProcessMetrics(MeterRegistry registry) {
     this.registry = registry;
   }
 
-  void registerMeters(
-      NodeConfig config, @Nullable TlsCredentials credentials, Supplier<NodeState> state) {
+  public void registerMeters(@Nullable TlsCredentials credentials, Supplier<NodeState> state) {
     FunctionCounter.builder(
             "process.cpu.seconds", SYSTEM, system -> system.getProcessCpuTime() / 1e9)
         .description("User and system CPU time")
@@ -73,16 +74,18 @@ final class ProcessMetrics {
           "End of the certificate authority's validity, in Unix time",
           () -> credentials.getAuthorityExpiry().getEpochSecond());
     }
-    File directory = config.getDataDirectory().toFile();
-    registerSampledGauge(
-        "rowshard.disk.free.bytes", "Free space of the data volume", directory::getUsableSpace);
-    registerSampledGauge(
-        "rowshard.disk.total.bytes", "Size of the data volume", directory::getTotalSpace);
     if (SYSTEM instanceof UnixOperatingSystemMXBean unix) {
       registerSampledGauge(
           "process.open.fds", "Open descriptors", unix::getOpenFileDescriptorCount);
       registerGauge("process.max.fds", "Descriptor limit", unix::getMaxFileDescriptorCount);
     }
+  }
+
+  void registerDiskMeters(File directory) {
+    registerSampledGauge(
+        "rowshard.disk.free.bytes", "Free space of the data volume", directory::getUsableSpace);
+    registerSampledGauge(
+        "rowshard.disk.total.bytes", "Size of the data volume", directory::getTotalSpace);
   }
 
   private void registerGauge(String name, String description, Supplier<Number> value) {

@@ -20,6 +20,7 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509KeyManager;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,10 @@ public final class TlsCredentials {
   public static final String AUTHORITY_FILE = "ca.crt";
   public static final String CERTIFICATE_FILE = "tls.crt";
   public static final String KEY_FILE = "tls.key";
+
+  /** The alias of the only key of {@link #getKeyManager}. */
+  public static final String KEY_ALIAS = "identity";
+
   public static final String PROTOCOL = "TLSv1.3";
 
   public static final Duration RELOAD_INTERVAL = Duration.ofSeconds(2);
@@ -118,8 +123,8 @@ public final class TlsCredentials {
     return material.getKeyManager();
   }
 
-  /** Accepts callers with at least {@code minimumCallerRole}, and only nodes as servers. */
-  public X509ExtendedTrustManager getTrustManager(Role minimumCallerRole) {
+  /** Accepts callers with at least {@code minimumCallerRole}, if any, and only nodes as servers. */
+  public X509ExtendedTrustManager getTrustManager(@Nullable Role minimumCallerRole) {
     return new RoleTrustManager(() -> material.getChainValidator(), minimumCallerRole);
   }
 

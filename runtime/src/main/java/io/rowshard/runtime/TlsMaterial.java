@@ -59,7 +59,8 @@ final class TlsMaterial {
     identity = TlsCredentials.parseIdentity(chain.get(0));
 
     KeyStore keys = createKeyStore();
-    keys.setKeyEntry("identity", key, new char[0], chain.toArray(X509Certificate[]::new));
+    keys.setKeyEntry(
+        TlsCredentials.KEY_ALIAS, key, new char[0], chain.toArray(X509Certificate[]::new));
     keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
     keyManagers.init(keys, new char[0]);
 

@@ -43,7 +43,17 @@ final class ArchitectureTest {
           .putAll("coordinator", "coordinator", "protocol", "runtime")
           .putAll("benchmark", "benchmark", "storage", "client", "protocol")
           .putAll("node", "node", "coordinator", "server", "protocol", "runtime")
-          .putAll("cli", "cli", "backup", "benchmark", "node", "client", "protocol", "runtime")
+          .putAll("gateway", "gateway", "node", "client", "protocol", "runtime")
+          .putAll(
+              "cli",
+              "cli",
+              "gateway",
+              "backup",
+              "benchmark",
+              "node",
+              "client",
+              "protocol",
+              "runtime")
           .build();
 
   private static final String[] STATE_MACHINE_PACKAGES = {

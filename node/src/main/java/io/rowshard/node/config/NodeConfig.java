@@ -63,17 +63,24 @@ public final class NodeConfig {
       throw new ConfigException(
           "other nodes cannot connect to " + advertisedHost + "; use it only as listen-host");
     }
-    if (getTlsDirectory().isEmpty() && !values.get(Settings.INSECURE) && !isLoopback()) {
+    if (getTlsDirectory().isEmpty() && !values.get(Settings.INSECURE)) {
+      checkLoopback(getListenHost());
+    }
+  }
+
+  /** Refuses a host on which other machines could reach a port without TLS. */
+  public static void checkLoopback(String listenHost) {
+    if (!isLoopback(listenHost)) {
       throw new ConfigException(
-          getListenHost()
+          listenHost
               + " is not a loopback address: set --tls-dir (see 'rowshard certs'), or pass"
               + " --insecure to let anyone who reaches it read and change all data");
     }
   }
 
-  private boolean isLoopback() {
+  private static boolean isLoopback(String host) {
     try {
-      return InetAddress.getByName(getListenHost()).isLoopbackAddress();
+      return InetAddress.getByName(host).isLoopbackAddress();
     } catch (UnknownHostException e) {
       throw new ConfigException("cannot resolve the host to listen on: " + e.getMessage());
     }

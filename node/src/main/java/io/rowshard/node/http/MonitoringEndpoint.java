@@ -50,7 +50,8 @@ public final class MonitoringEndpoint {
     this.metrics = metrics;
   }
 
-  public void listen(Address address, @Nullable TlsCredentials credentials, StatusPage statusPage)
+  public void listen(
+      Address address, @Nullable TlsCredentials credentials, @Nullable StatusPage statusPage)
       throws IOException {
     // Without these limits, a caller that sends or reads nothing would hold a thread forever.
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
@@ -64,7 +65,9 @@ public final class MonitoringEndpoint {
       throw new BindException("cannot listen on " + address + ": " + e.getMessage());
     }
     server.createContext("/", this::handleExchange);
-    server.createContext(StatusPage.PATH, exchange -> serveStatusPage(statusPage, exchange));
+    if (statusPage != null) {
+      server.createContext(StatusPage.PATH, exchange -> serveStatusPage(statusPage, exchange));
+    }
     server.setExecutor(
         Executors.newFixedThreadPool(
             THREAD_COUNT,

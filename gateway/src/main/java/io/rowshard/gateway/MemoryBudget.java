@@ -1,0 +1,33 @@
+package io.rowshard.gateway;
+
+import com.google.common.primitives.Ints;
+import java.util.concurrent.Semaphore;
+
+/** Bounds the heap of all parsed requests and pending mutations. Thread-safe. */
+final class MemoryBudget {
+  private final int capacityBytes;
+  private final Semaphore freeBytes;
+
+  MemoryBudget(long capacityBytes) {
+    this.capacityBytes = Ints.saturatedCast(capacityBytes);
+    freeBytes = new Semaphore(this.capacityBytes, /* fair= */ true);
+  }
+
+  /**
+   * Blocks until {@code bytes} are free, and returns the amount to release. A request above the
+   * capacity takes all of it.
+   */
+  int acquireBytes(long bytes) {
+    int acquiredBytes = (int) Math.min(bytes, capacityBytes);
+    freeBytes.acquireUninterruptibly(acquiredBytes);
+    return acquiredBytes;
+  }
+
+  void releaseBytes(int bytes) {
+    freeBytes.release(bytes);
+  }
+
+  int getUsedBytes() {
+    return capacityBytes - freeBytes.availablePermits();
+  }
+}

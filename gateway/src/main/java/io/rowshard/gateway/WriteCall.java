@@ -1,0 +1,252 @@
+package io.rowshard.gateway;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.FlushException;
+import io.rowshard.client.RowWriter;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteResult;
+import io.rowshard.client.WriteStatus;
+import io.rowshard.gateway.RequestMarshaller.Request;
+import io.rowshard.gateway.v1.Mutation;
+import io.rowshard.gateway.v1.Outcome;
+import io.rowshard.gateway.v1.WriteRequest;
+import io.rowshard.gateway.v1.WriteResponse;
+import io.rowshard.protocol.Release;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code Write} stream, on its own {@link RowWriter}.
+ *
+ * <p>The next request is read only after the client has buffered the previous one, and while the
+ * caller reads its outcomes. HTTP/2 flow control passes both waits on to the caller.
+ */
+final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
+  /** Keeps a response below the 4 MiB that gRPC clients accept by default. */
+  private static final int TARGET_RESPONSE_BYTES = 256 << 10;
+
+  /** Tells a caller that the stream is accepted, before it has sent a mutation. */
+  private static final Metadata.Key<String> RELEASE_HEADER =
+      Metadata.Key.of("rowshard-release", Metadata.ASCII_STRING_MARSHALLER);
+
+  private final ServerCall<?, WriteResponse> call;
+  private final RowWriter writer;
+  private final Executor executor;
+  private final AtomicInteger flushRequestCount = new AtomicInteger();
+
+  // Guarded by this, as is each use of the call.
+  private final Queue<Outcome> unsentOutcomes = new ArrayDeque<>();
+  private long pendingCount;
+  private boolean hasUndismissedFailure;
+  private boolean isSendScheduled;
+  private boolean isReading;
+  private boolean isClosed;
+
+  /** Set once no further mutation is accepted. The call closes after the last outcome. */
+  private @Nullable Status finalStatus;
+
+  WriteCall(ServerCall<?, WriteResponse> call, RowWriter writer, Executor executor) {
+    this.call = call;
+    this.writer = writer;
+    this.executor = executor;
+    Metadata headers = new Metadata();
+    headers.put(RELEASE_HEADER, Release.VERSION);
+    call.sendHeaders(headers);
+    advanceCall();
+  }
+
+  @Override
+  public void onMessage(Request<WriteRequest> request) {
+    int unassignedBytes = request.reservedBytes();
+    try {
+      if (!request.status().isOk()) {
+        throw request.status().asRuntimeException();
+      }
+      WriteRequest message = request.message();
+      Mutations.checkFieldsKnown(message);
+      // Each mutation holds its share of the reservation, so a stalled one retains no other's.
+      double expansion = (double) unassignedBytes / (message.getSerializedSize() + 1);
+      for (Mutation mutation : message.getMutationsList()) {
+        if (!tryAddPending()) {
+          break;
+        }
+        int shareBytes = (int) (expansion * mutation.getSerializedSize());
+        writeMutation(mutation, shareBytes, request.releaser());
+        unassignedBytes -= shareBytes;
+      }
+      if (message.getFlush()) {
+        flushWriter();
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      abortCall(Errors.toStatus(e));
+    } finally {
+      request.releaser().accept(unassignedBytes);
+    }
+    synchronized (this) {
+      isReading = false;
+      advanceCall();
+    }
+  }
+
+  private synchronized boolean tryAddPending() {
+    if (finalStatus != null || call.isCancelled()) {
+      return false;
+    }
+    pendingCount++;
+    return true;
+  }
+
+  private void writeMutation(Mutation mutation, int shareBytes, IntConsumer releaser) {
+    long id = mutation.getId();
+    CompletableFuture<WriteResult> future;
+    try {
+      future = writer.write(Mutations.convertMutation(mutation));
+    } catch (IllegalArgumentException e) {
+      releaser.accept(shareBytes);
+      addOutcome(
+          Mutations.createFailure(id, WriteStatus.NOT_APPLIED, ErrorCode.INVALID_ARGUMENT, e));
+      return;
+    }
+    var unused =
+        future.whenComplete(
+            (result, failure) -> {
+              releaser.accept(shareBytes);
+              handleCompletion(id, result, failure);
+            });
+  }
+
+  private void handleCompletion(long id, WriteResult result, @Nullable Throwable failure) {
+    try {
+      if (failure == null) {
+        addOutcome(Mutations.createSuccess(id, result));
+      } else if (failure instanceof WriteException known) {
+        addOutcome(Mutations.createFailure(id, known.getStatus(), known.getCode(), known));
+      } else {
+        abortCall(Errors.toStatus(failure));
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      abortCall(Errors.toStatus(e));
+    }
+  }
+
+  /** The outcomes that arrive while the executor starts the task share one response. */
+  private synchronized void addOutcome(Outcome outcome) {
+    pendingCount--;
+    hasUndismissedFailure |= outcome.getStatus() != Outcome.Status.SAVED;
+    unsentOutcomes.add(outcome);
+    if (!isSendScheduled) {
+      executor.execute(this::sendOutcomes);
+      isSendScheduled = true;
+    }
+  }
+
+  private void sendOutcomes() {
+    boolean mustDismiss;
+    synchronized (this) {
+      isSendScheduled = false;
+      mustDismiss = hasUndismissedFailure;
+      hasUndismissedFailure = false;
+      advanceCall();
+    }
+    if (mustDismiss) {
+      flushWriter();
+    }
+  }
+
+  /** Sends the buffered mutations, and releases the failures, which the outcomes have reported. */
+  private void flushWriter() {
+    // During a stall, flushes would accumulate in the client, so they are combined.
+    if (flushRequestCount.getAndIncrement() == 0) {
+      startFlush();
+    }
+  }
+
+  private void startFlush() {
+    int requestCount = flushRequestCount.get();
+    var unused =
+        writer
+            .flushAsync()
+            .whenComplete(
+                (nothing, failure) -> {
+                  if (failure instanceof FlushException report) {
+                    writer.dismissFailures(report);
+                  }
+                  if (flushRequestCount.addAndGet(-requestCount) > 0) {
+                    executor.execute(this::startFlush);
+                  }
+                });
+  }
+
+  /** Sends the outcomes, and then closes the call or reads its next request if either is due. */
+  private synchronized void advanceCall() {
+    if (isClosed) {
+      unsentOutcomes.clear();
+      return;
+    }
+    try {
+      while (!unsentOutcomes.isEmpty()) {
+        call.sendMessage(pollResponse());
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      abortCall(Errors.toStatus(e));
+      return;
+    }
+    if (finalStatus == null && !isReading && call.isReady()) {
+      isReading = true;
+      call.request(1);
+    } else if (finalStatus != null && pendingCount == 0) {
+      abortCall(finalStatus);
+    }
+  }
+
+  private WriteResponse pollResponse() {
+    WriteResponse.Builder response = WriteResponse.newBuilder();
+    int sizeBytes = 0;
+    while (sizeBytes < TARGET_RESPONSE_BYTES && !unsentOutcomes.isEmpty()) {
+      Outcome outcome = unsentOutcomes.remove();
+      response.addOutcomes(outcome);
+      sizeBytes += outcome.getSerializedSize();
+    }
+    return response.build();
+  }
+
+  /** Accepts no further mutation, and closes the call once the accepted ones have outcomes. */
+  synchronized void finishCall(Status status) {
+    if (finalStatus == null) {
+      finalStatus = status;
+    }
+    advanceCall();
+  }
+
+  private synchronized void abortCall(Status status) {
+    finalStatus = status;
+    if (!isClosed) {
+      isClosed = true;
+      call.close(status, new Metadata());
+    }
+  }
+
+  @Override
+  public void onReady() {
+    advanceCall();
+  }
+
+  @Override
+  public void onHalfClose() {
+    flushWriter();
+    finishCall(Status.OK);
+  }
+
+  @Override
+  public void onCancel() {
+    abortCall(Status.CANCELLED);
+  }
+}

@@ -1,0 +1,231 @@
+"""The client, and its reads."""
+
+import os
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Self, TypeVar
+
+import grpc
+from google.protobuf.message import Message
+
+from rowshard._errors import RowshardError, convert_rpc_error, is_permanent
+from rowshard._gateways import METHOD_PREFIX, Gateway, GatewayList, compute_retry_delay
+from rowshard._types import Data, Range, Row, encode_data
+from rowshard._write_buffer import WriteBuffer
+from rowshard._writer import Writer, close_writers, encode_columns
+from rowshard.gateway.v1 import gateway_pb2
+
+_Response = TypeVar("_Response")
+
+
+class Client:
+    """A client of one cluster's gateways. Thread-safe, but not usable after a fork."""
+
+    def __init__(
+        self,
+        gateways: str | Sequence[str] = "127.0.0.1:7300",
+        *,
+        tls_directory: str | os.PathLike[str] | None = None,
+        timeout: float = 90.0,
+    ) -> None:
+        """Creates a client, which connects on demand.
+
+        Args:
+            gateways: "host:port,host:port", or a list. The client uses one until it fails.
+            tls_directory: Holds ca.crt, tls.crt and tls.key, as `rowshard certs` writes them.
+            timeout: The seconds for which a read or a write is retried.
+        """
+        entries = gateways.split(",") if isinstance(gateways, str) else gateways
+        addresses = [entry.strip() for entry in entries]
+        if not addresses or not all(":" in address for address in addresses):
+            raise ValueError(f"gateways={gateways!r} must list host:port addresses")
+        if not timeout > 0:
+            raise ValueError(f"timeout={timeout} must be positive")
+        self._timeout = timeout
+        directory = None if tls_directory is None else Path(tls_directory)
+        self._gateways = GatewayList(addresses, directory)
+        self._writers: set[Writer] = set()
+        self._is_closed = False
+
+    def create_writer(
+        self, *, buffer_bytes: int = 32 << 20, deduplicate_puts: bool = True
+    ) -> Writer:
+        """Returns a new writer, which has its own stream, threads, order and failures.
+
+        Args:
+            buffer_bytes: The size of the unfinished writes at which a further one blocks.
+            deduplicate_puts: Gives each put an idempotency key. False saves server CPU and space
+                (see journal/gateway.md), but a put that is delayed in a failed gateway can then
+                overwrite a later write. Use it only for rows that are written once.
+        """
+        if buffer_bytes <= 0:
+            raise ValueError(f"buffer_bytes={buffer_bytes} must be positive")
+        self._get_gateway()
+        buffer = WriteBuffer(buffer_bytes, self._timeout)
+        writer = Writer(self._gateways, buffer, deduplicate_puts, self._writers.discard)
+        self._writers.add(writer)
+        return writer
+
+    def get(
+        self,
+        table: str,
+        row_key: Data,
+        *,
+        columns: Iterable[Data] | None = None,
+        start_time_millis: int | None = None,
+        end_time_millis: int | None = None,
+        keys_only: bool = False,
+    ) -> Row | None:
+        """Reads a row's selected cells, if any. This does not wait for buffered writes."""
+        request = gateway_pb2.GetRequest(
+            table=table,
+            row_key=encode_data(row_key),
+            selection=_create_selection(columns, start_time_millis, end_time_millis, keys_only),
+        )
+        response = self._call_method("Get", request, gateway_pb2.GetResponse.FromString)
+        return _convert_row(response.row) if response.HasField("row") else None
+
+    def scan(
+        self,
+        table: str,
+        start_key: Data = b"",
+        end_key: Data = b"",
+        *,
+        columns: Iterable[Data] | None = None,
+        start_time_millis: int | None = None,
+        end_time_millis: int | None = None,
+        keys_only: bool = False,
+        reverse: bool = False,
+        row_limit: int | None = None,
+    ) -> Iterator[Row]:
+        """Yields the rows in [start_key, end_key), and continues after a gateway's failure.
+
+        An empty key is unbounded. The timeout starts anew after each response.
+        """
+        request = gateway_pb2.ScanRequest(
+            table=table,
+            start_key=encode_data(start_key),
+            end_key=encode_data(end_key),
+            selection=_create_selection(columns, start_time_millis, end_time_millis, keys_only),
+            reverse=reverse,
+            row_limit=row_limit,
+        )
+        return self._generate_rows(request)
+
+    def list_ranges(self, table: str) -> list[Range]:
+        """Returns the table's ranges in key order."""
+        request = gateway_pb2.ListRangesRequest(table=table)
+        parser = gateway_pb2.ListRangesResponse.FromString
+        return [
+            Range(entry.start_key, entry.end_key, entry.server_address or None)
+            for entry in self._call_method("ListRanges", request, parser).ranges
+        ]
+
+    def close(self) -> None:
+        """Closes the open writers, which raises a FlushError for their failures."""
+        self._is_closed = True
+        try:
+            close_writers(list(self._writers))
+        finally:
+            self._gateways.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _get_gateway(self) -> Gateway:
+        if self._is_closed:
+            raise RowshardError("CLIENT_CLOSED", "the client is closed")
+        return self._gateways.get_current()
+
+    def _call_method(
+        self, method: str, request: Message, parser: Callable[[bytes], _Response]
+    ) -> _Response:
+        retrier = _Retrier(self._gateways, self._timeout)
+        while True:
+            gateway = self._get_gateway()
+            call = gateway.channel.unary_unary(METHOD_PREFIX + method)
+            try:
+                return parser(call(request.SerializeToString(), timeout=retrier.get_time_left()))
+            except grpc.RpcError as failure:
+                retrier.handle_failure(failure, gateway)
+
+    def _generate_rows(self, request: gateway_pb2.ScanRequest) -> Iterator[Row]:
+        retrier: _Retrier | None = _Retrier(self._gateways, self._timeout)
+        while True:
+            gateway = self._get_gateway()
+            call = gateway.channel.unary_stream(METHOD_PREFIX + "Scan")(request.SerializeToString())
+            try:
+                for encoding in call:
+                    rows = gateway_pb2.ScanResponse.FromString(encoding).rows
+                    yield from map(_convert_row, rows)
+                    _skip_rows(request, rows)
+                    retrier = None
+                return
+            except grpc.RpcError as failure:
+                retrier = retrier or _Retrier(self._gateways, self._timeout)
+                retrier.handle_failure(failure, gateway)
+            finally:
+                call.cancel()
+
+
+class _Retrier:
+    """The deadline and the backoff of one read."""
+
+    def __init__(self, gateways: GatewayList, timeout: float) -> None:
+        self._gateways = gateways
+        self._timeout = timeout
+        self._deadline = time.monotonic() + timeout
+        self._failure_count = 0
+
+    def get_time_left(self) -> float:
+        return self._deadline - time.monotonic()
+
+    def handle_failure(self, failure: grpc.RpcError, gateway: Gateway) -> None:
+        """Waits for the next attempt, or raises a RowshardError."""
+        cause = convert_rpc_error(failure, gateway.address)
+        if is_permanent(failure):
+            raise cause from None
+        self._gateways.report_failure(gateway)
+        self._failure_count += 1
+        delay = compute_retry_delay(self._failure_count)
+        if delay >= self.get_time_left():
+            message = f"no answer within timeout={self._timeout} s; {cause}"
+            raise RowshardError("TIMEOUT", message) from None
+        time.sleep(delay)
+
+
+def _skip_rows(request: gateway_pb2.ScanRequest, rows: Sequence[gateway_pb2.Row]) -> None:
+    if request.HasField("row_limit"):
+        request.row_limit -= len(rows)
+    if request.reverse:
+        request.end_key = rows[-1].key
+    else:
+        request.start_key = rows[-1].key + b"\0"
+
+
+def _create_selection(
+    columns: Iterable[Data] | None,
+    start_time_millis: int | None,
+    end_time_millis: int | None,
+    keys_only: bool,
+) -> gateway_pb2.Selection:
+    return gateway_pb2.Selection(
+        columns=encode_columns(columns),
+        start_time_millis=start_time_millis,
+        end_time_millis=end_time_millis,
+        keys_only=keys_only,
+    )
+
+
+def _convert_row(row: gateway_pb2.Row) -> Row:
+    cells = {}
+    timestamps_millis = {}
+    for cell in row.cells:
+        column = cell.column
+        cells[column] = cell.value
+        timestamps_millis[column] = cell.timestamp_millis
+    return Row(row.key, cells, timestamps_millis)

@@ -1,0 +1,128 @@
+"""With TLS, a caller has its own grants, although the gateway has a node's certificate."""
+
+import shutil
+import socket
+import ssl
+import subprocess
+from collections.abc import Iterator
+
+import pytest
+from processes import (
+    LAUNCHER,
+    Cluster,
+    Gateway,
+    run_rowshard,
+    start_cluster,
+    start_gateway,
+    wait_until,
+)
+
+import rowshard
+
+
+def issue_certificate(cluster: Cluster, role: str, name: str, *options: str) -> None:
+    directory = cluster.directory / "tls"
+    run_rowshard(
+        *("certs", "issue", f"--authority-dir={directory}/authority", f"--role={role}"),
+        *(f"--name={name}", f"--output-dir={directory}/{name}", *options),
+    )
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with start_cluster(tmp_path_factory.mktemp("secured"), port=20400, has_tls=True) as started:
+        for role, name in [("client", "ingest"), ("client", "report"), ("monitor", "metrics")]:
+            issue_certificate(started, role, name)
+        yield started
+
+
+@pytest.fixture(scope="module")
+def gateway(cluster: Cluster) -> Iterator[Gateway]:
+    with start_gateway(cluster) as started:
+        yield started
+
+
+def connect_client(cluster: Cluster, gateway: Gateway, name: str) -> rowshard.Client:
+    return rowshard.Client(gateway.address, tls_directory=cluster.directory / "tls" / name)
+
+
+def assert_denied(writer: rowshard.Writer, message: str) -> None:
+    with pytest.raises(rowshard.FlushError, match=f"PERMISSION_DENIED.*no effect.*{message}"):
+        writer.flush()
+
+
+def test_each_caller_has_its_own_grants(cluster: Cluster, gateway: Gateway, table: str) -> None:
+    cluster.run_command("table", "grant", table, "ingest", "write")
+    cluster.run_command("table", "grant", table, "report", "read")
+    with (
+        connect_client(cluster, gateway, "ingest") as ingest,
+        connect_client(cluster, gateway, "report") as report,
+        connect_client(cluster, gateway, "admin") as admin,
+    ):
+        writer = ingest.create_writer()
+        writer.put(table, "row", {"city": "Bern"})
+        writer.flush()
+        writer.increment(table, "row", {"cents": 1})
+        assert_denied(writer, "'ingest' has no update or read grant")
+        with pytest.raises(rowshard.RowshardError, match="'ingest' has no read grant"):
+            ingest.get(table, "row")
+        with pytest.raises(rowshard.RowshardError, match="'ingest' has no read grant"):
+            list(ingest.scan(table))
+        report_writer = report.create_writer()
+        report_writer.delete(table, "row")
+        assert_denied(report_writer, "'report' has no write grant")
+
+        cluster.run_command("table", "revoke", table, "ingest", "write")
+        writer.delete(table, "row")
+        assert_denied(writer, "'ingest'")
+        with pytest.raises(rowshard.RowshardError, match="PERMISSION_DENIED"):
+            ingest.list_ranges(table)
+        for reader in (report, admin):
+            assert [row.cells for row in reader.scan(table)] == [{b"city": b"Bern"}]
+
+
+def test_monitor_may_not_use_a_table(cluster: Cluster, gateway: Gateway, table: str) -> None:
+    cluster.run_command("table", "grant", table, "metrics", "read,write")
+    with connect_client(cluster, gateway, "metrics") as monitor:
+        writer = monitor.create_writer()
+        writer.delete(table, "row")
+        assert_denied(writer, "has role MONITOR")
+
+
+def test_caller_without_a_certificate_is_refused(cluster: Cluster, gateway: Gateway) -> None:
+    def check_health(*options: str) -> int:
+        authority = f"-cacert={cluster.directory}/tls/admin/ca.crt"
+        command = ["grpcurl", "-connect-timeout=10", authority, *options, gateway.address]
+        return subprocess.run([*command, "grpc.health.v1.Health/Check"]).returncode
+
+    monitor = cluster.directory / "tls/metrics"
+    assert check_health(f"-cert={monitor}/tls.crt", f"-key={monitor}/tls.key") == 0
+    assert check_health() != 0
+
+
+def test_gateway_needs_a_node_certificate(cluster: Cluster) -> None:
+    command = [LAUNCHER, "gateway", *cluster.get_options("ingest")]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode == 2
+    assert "needs a node's certificate" in result.stderr
+
+
+def test_renewed_certificate_is_served_without_a_restart(
+    cluster: Cluster, gateway: Gateway
+) -> None:
+    directory = cluster.directory / "tls"
+    context = ssl.create_default_context(cafile=directory / "admin/ca.crt")
+    context.load_cert_chain(directory / "admin/tls.crt", directory / "admin/tls.key")
+    context.set_alpn_protocols(["h2"])
+
+    def fetch_certificate() -> bytes | None:
+        with (
+            socket.create_connection(("127.0.0.1", gateway.port)) as connection,
+            context.wrap_socket(connection, server_hostname="127.0.0.1") as secured,
+        ):
+            return secured.getpeercert(binary_form=True)
+
+    earlier_certificate = fetch_certificate()
+    issue_certificate(cluster, "node", "renewed", "--host=127.0.0.1")
+    shutil.copytree(directory / "renewed", directory / "node", dirs_exist_ok=True)
+    wait_until(lambda: fetch_certificate() != earlier_certificate)
