@@ -106,7 +106,9 @@ def main() -> None:
         }
         for _ in range(arguments.rounds):
             for table in ("raw", "raw_keyed", "python", "python_keyed"):
-                cluster.run_command("table", "create", table, *(f"--split={key}" for key in "2468ace"))
+                cluster.run_command(
+                    "table", "create", table, *(f"--split={key}" for key in "2468ace")
+                )
                 has_keys = table.endswith("keyed")
                 if table.startswith("raw"):
                     requests = list(encode_requests(table, rows, has_keys))

@@ -145,7 +145,7 @@ def test_small_heap_withstands_large_requests_and_their_failures(
 
 def test_oversized_request_names_the_limit(gateway: Gateway) -> None:
     request = api.WriteRequest(mutations=[create_put("table", b"row", bytes(18 << 20))])
-    with pytest.raises(grpc.RpcError, match=f"exceeds maximum size {17 << 20}"):
+    with pytest.raises(grpc.RpcError, match=f"exceeds the limit of {17 << 20}"):
         write_requests(gateway, [request])
 
 

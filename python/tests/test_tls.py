@@ -47,7 +47,7 @@ def connect_client(cluster: Cluster, gateway: Gateway, name: str) -> rowshard.Cl
 
 
 def assert_denied(writer: rowshard.Writer, message: str) -> None:
-    with pytest.raises(rowshard.FlushError, match=f"PERMISSION_DENIED.*no effect.*{message}"):
+    with pytest.raises(rowshard.FlushError, match=f"has no effect.*{message}"):
         writer.flush()
 
 

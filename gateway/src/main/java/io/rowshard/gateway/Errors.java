@@ -39,10 +39,16 @@ final class Errors {
       case TABLE_NOT_FOUND -> Status.NOT_FOUND;
       case INVALID_ARGUMENT -> Status.INVALID_ARGUMENT;
       case PERMISSION_DENIED -> Status.PERMISSION_DENIED;
-      case KEY_CONFLICT, KEY_EXPIRED, INCOMPATIBLE_CLUSTER -> Status.FAILED_PRECONDITION;
+      case TIMEOUT,
+          BUFFER_FULL,
+          CLIENT_CLOSED,
+          RESOURCE_EXHAUSTED,
+          TIME_UNCONFIRMED,
+          REPAIR_PENDING ->
+          Status.UNAVAILABLE;
       case UNSUPPORTED -> Status.UNIMPLEMENTED;
       case INTERNAL -> Status.INTERNAL;
-      default -> Status.UNAVAILABLE;
+      default -> Status.FAILED_PRECONDITION;
     };
   }
 }

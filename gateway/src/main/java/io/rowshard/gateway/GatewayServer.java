@@ -39,7 +39,6 @@ import org.slf4j.LoggerFactory;
 public final class GatewayServer {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayServer.class);
   private static final long PID = ProcessHandle.current().pid();
-  private static final int MAX_REQUEST_BYTES = Limits.MAX_MUTATION_BYTES + (1 << 20);
 
   /** What a stream can send beyond the request that is being read. */
   private static final int FLOW_CONTROL_WINDOW_BYTES = 1 << 20;
@@ -111,7 +110,7 @@ public final class GatewayServer {
         NettyServerBuilder.forAddress(
                 new InetSocketAddress(config.address().host(), config.address().port()))
             .executor(executor)
-            .maxInboundMessageSize(MAX_REQUEST_BYTES)
+            .maxInboundMessageSize(Limits.MAX_FRAME_BYTES)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .maxConcurrentCallsPerConnection(
                 IntMath.saturatedAdd(config.maxCallCount(), EXTRA_STREAM_COUNT))

@@ -162,7 +162,7 @@ final class Mutations {
             status == WriteStatus.NOT_APPLIED ? Outcome.Status.NOT_APPLIED : Outcome.Status.UNKNOWN)
         .setErrorCode(code.name())
         .setErrorMessage(String.valueOf(cause.getMessage()))
-        .setRetryable(Errors.isRetryable(code))
+        .setRetryable(status == WriteStatus.UNKNOWN || Errors.isRetryable(code))
         .build();
   }
 }

@@ -6,6 +6,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.rpc.HeapLimitedCodec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,9 @@ final class RequestMarshaller<T extends Message>
     implements MethodDescriptor.Marshaller<RequestMarshaller.Request<T>> {
   /** The parsed request, the client's mutation and its encoding each hold a value. */
   private static final int COPY_COUNT = 3;
+
+  /** Below the transport's limit, at which gRPC cancels a stream without stating the cause. */
+  private static final int MAX_REQUEST_BYTES = Limits.MAX_MUTATION_BYTES + (1 << 20);
 
   private static final int CHUNK_BYTES = 16 << 10;
 
@@ -66,6 +70,9 @@ final class RequestMarshaller<T extends Message>
     byte[] chunk = new byte[Math.min(CHUNK_BYTES, source.available() + 64)];
     for (int length = source.read(chunk); length > 0; length = source.read(chunk)) {
       target.writeBytes(chunk, 0, length);
+      if (target.readableBytes() > MAX_REQUEST_BYTES) {
+        throw new IOException("its size exceeds the limit of " + MAX_REQUEST_BYTES + " bytes");
+      }
     }
   }
 
