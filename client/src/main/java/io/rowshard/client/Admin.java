@@ -164,8 +164,8 @@ public interface Admin {
 
   /**
    * Drains servers that will stop together. Fails with {@link ErrorCode#INVALID_ARGUMENT} and
-   * drains none, unless they are in one rack, two other racks are in service, and no server of
-   * another rack is drained.
+   * drains none, unless they are on one machine, or else in one rack while two other racks are in
+   * service and no server of another rack is drained.
    */
   void drainServers(String... serverAddresses);
 

@@ -1,5 +1,6 @@
 package io.rowshard.cli.admin;
 
+import com.google.common.primitives.Booleans;
 import io.rowshard.client.Admin;
 import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -31,6 +32,12 @@ public final class ServerStateCommands {
         description = "All servers of this rack, except the decommissioned ones.")
     @Nullable String rack;
 
+    @Option(
+        names = "--machine",
+        paramLabel = "MACHINE",
+        description = "The same for a machine, whose name is its host by default.")
+    @Nullable String machine;
+
     @Mixin AdminOptions options = new AdminOptions();
 
     @SuppressWarnings("NullAway.Init")
@@ -38,23 +45,30 @@ public final class ServerStateCommands {
     CommandSpec spec;
 
     String[] listServers() {
-      if (servers.isEmpty() == (rack == null)) {
-        throw new ParameterException(spec.commandLine(), "Pass either HOST:PORT or --rack");
+      if (Booleans.countTrue(!servers.isEmpty(), rack != null, machine != null) != 1) {
+        throw new ParameterException(
+            spec.commandLine(), "Pass one of HOST:PORT, --rack and --machine");
       }
-      if (rack == null) {
+      if (!servers.isEmpty()) {
         return servers.toArray(String[]::new);
       }
-      String[] rackServers =
+      String[] group =
           options.query(Admin::getClusterStatus).getServersList().stream()
               .map(ServerStatus::getServer)
-              .filter(server -> !server.getRack().isEmpty() && server.getRack().equals(rack))
+              .filter(this::isSelected)
               .filter(server -> !Topology.isLeaving(server))
               .map(ServerInfo::getClientAddress)
               .toArray(String[]::new);
-      if (rackServers.length == 0) {
-        throw new ParameterException(spec.commandLine(), "No server has rack='" + rack + "'");
+      if (group.length == 0) {
+        String label = rack == null ? "machine='" + machine : "rack='" + rack;
+        throw new ParameterException(spec.commandLine(), "No server has " + label + "'");
       }
-      return rackServers;
+      return group;
+    }
+
+    private boolean isSelected(ServerInfo server) {
+      return server.getMachine().equals(machine)
+          || (!server.getRack().isEmpty() && server.getRack().equals(rack));
     }
   }
 
@@ -63,7 +77,7 @@ public final class ServerStateCommands {
       name = "drain",
       description = {
         "Moves all ranges off servers, and assigns them no more.",
-        "Several servers must be in one rack, so that they can stop together."
+        "Several servers must be on one machine or in one rack, so that they can stop together."
       })
   public static final class DrainCommand extends GroupCommand {
     @Override

@@ -2,8 +2,10 @@ package io.rowshard.cli.node;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.sun.management.OperatingSystemMXBean;
 import io.rowshard.node.NodeLauncher;
+import io.rowshard.node.config.ConfigException;
 import io.rowshard.node.config.ConfigFile;
 import io.rowshard.node.config.NodeConfig;
 import io.rowshard.node.config.NodeRole;
@@ -13,7 +15,9 @@ import io.rowshard.protocol.config.ValueType;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +51,9 @@ abstract class NodeCommand implements Callable<Integer> {
       description = "Validates the settings, prints the node's JVM options and exits.")
   private boolean printJavaOptions;
 
+  @Option(names = ServerSupervisor.SUPERVISED_FLAG, hidden = true)
+  private boolean isSupervised;
+
   NodeCommand(NodeRole role) {
     this.role = role;
   }
@@ -62,8 +69,28 @@ abstract class NodeCommand implements Callable<Integer> {
       config.getJavaOptions().forEach(requireNonNull(spec).commandLine().getOut()::println);
       return ExitCode.OK;
     }
+    if (config.isSupervisor()) {
+      return runSupervisor(config);
+    }
+    if (isSupervised) {
+      ServerSupervisor.exitWithSupervisor();
+    }
     NodeLauncher.runNode(role, config);
     return ExitCode.OK;
+  }
+
+  private int runSupervisor(NodeConfig config) throws IOException {
+    String launcher = System.getProperty("rowshard.launcher");
+    if (launcher == null) {
+      throw new ConfigException("data-dirs needs a start through bin/rowshard, or else --instance");
+    }
+    for (NodeConfig server : config.listNodes()) {
+      server.checkPortsFree();
+    }
+    List<String> command = new ArrayList<>(List.of(launcher));
+    command.addAll(requireNonNull(spec).root().commandLine().getParseResult().originalArgs());
+    return new ServerSupervisor(command)
+        .runServers(Lists.transform(config.listNodes(), NodeConfig::getInstance));
   }
 
   private NodeConfig resolveConfig() throws IOException {

@@ -81,7 +81,7 @@ final class ServerStateChanges {
           machineCount,
           Server.MIN_MACHINE_COUNT);
     }
-    if (leaving.size() > 1) {
+    if (Server.countMachines(leaving) > 1) {
       verifyGroup(leaving, remaining);
     }
   }

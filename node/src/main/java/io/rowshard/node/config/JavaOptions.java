@@ -1,5 +1,6 @@
 package io.rowshard.node.config;
 
+import com.google.common.collect.ImmutableList;
 import io.rowshard.node.NodeLogProvider;
 import io.rowshard.server.ServerConfig;
 import java.util.ArrayList;
@@ -15,6 +16,10 @@ final class JavaOptions {
    * smaller heap until it fails while half empty.
    */
   private static final long MIN_G1_SERVER_HEAP_MEBIBYTES = 320;
+
+  static final ImmutableList<String> SUPERVISOR_OPTIONS =
+      ImmutableList.of(
+          "-Xmx64m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData");
 
   private JavaOptions() {}
 

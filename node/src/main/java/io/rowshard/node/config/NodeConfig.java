@@ -46,8 +46,19 @@ public final class NodeConfig {
   }
 
   private void validateSettings() {
-    values.get(Settings.DATA_DIR);
-    List<Integer> ports = getPorts();
+    if (getDataDirectories().isEmpty()) {
+      values.get(Settings.DATA_DIR);
+    } else if (values.find(Settings.DATA_DIR).isPresent()) {
+      throw new ConfigException("a server takes either data-dir or data-dirs, but both are set");
+    }
+    if (role == NodeRole.SERVER
+        && values.find(Settings.INSTANCE).isPresent()
+        && !listAllInstances().contains(getInstance())) {
+      throw new ConfigException(
+          "instance=%d must be an index of data-dirs, which has %s"
+              .formatted(getInstance(), listAllInstances()));
+    }
+    List<Integer> ports = listNodes().stream().flatMap(node -> node.getPorts().stream()).toList();
     if (ports.stream().distinct().count() < ports.size()
         || ports.stream().anyMatch(port -> port > 65_535)) {
       throw new ConfigException(
@@ -86,6 +97,47 @@ public final class NodeConfig {
     }
   }
 
+  private List<String> getDataDirectories() {
+    return role == NodeRole.SERVER ? values.find(Settings.DATA_DIRS).orElse(List.of()) : List.of();
+  }
+
+  private List<Integer> listAllInstances() {
+    List<String> directories = getDataDirectories();
+    return IntStream.range(0, directories.size())
+        .filter(index -> !directories.get(index).equals(Settings.UNUSED_DIRECTORY))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns whether this configures a process that only runs the servers of {@link #listNodes}. */
+  public boolean isSupervisor() {
+    return !getDataDirectories().isEmpty() && values.find(Settings.INSTANCE).isEmpty();
+  }
+
+  /** Returns a supervisor's servers, or else this node. */
+  public List<NodeConfig> listNodes() {
+    return isSupervisor()
+        ? listAllInstances().stream()
+            .map(index -> new NodeConfig(role, values.withValue(Settings.INSTANCE, "" + index)))
+            .toList()
+        : List.of(this);
+  }
+
+  /** Returns this server's index in {@code data-dirs}, or else 0. */
+  public int getInstance() {
+    return role == NodeRole.SERVER ? values.find(Settings.INSTANCE).orElse(0) : 0;
+  }
+
+  private int getPort(Setting<Integer> setting, int defaultOffset) {
+    return values.find(setting).map(port -> port + getInstance()).orElse(getPort() + defaultOffset);
+  }
+
+  private int getPort() {
+    return role == NodeRole.SERVER
+        ? values.get(Settings.PORT) + getInstance()
+        : getAddress().port();
+  }
+
   public NodeRole getRole() {
     return role;
   }
@@ -93,7 +145,7 @@ public final class NodeConfig {
   /** Returns a server's address for clients, or a coordinator's address for servers. */
   public Address getAddress() {
     if (role == NodeRole.SERVER) {
-      return new Address(values.get(Settings.HOST), values.get(Settings.PORT));
+      return new Address(values.get(Settings.HOST), getPort());
     }
     List<Address> coordinators = values.get(Settings.COORDINATORS);
     int index = values.get(Settings.INDEX);
@@ -110,23 +162,26 @@ public final class NodeConfig {
   }
 
   public Address getHttpAddress() {
+    return new Address(getListenHost(), getHttpPort());
+  }
+
+  private int getHttpPort() {
     int offset = role == NodeRole.SERVER ? Ports.SERVER_HTTP_OFFSET : Ports.COORDINATOR_HTTP_OFFSET;
-    return new Address(
-        getListenHost(), values.find(Settings.HTTP_PORT).orElse(getAddress().port() + offset));
+    return getPort(Settings.HTTP_PORT, offset);
   }
 
   private int getPeerPort() {
-    return values.find(Settings.PEER_PORT).orElse(getAddress().port() + Ports.PEER_OFFSET);
+    return getPort(Settings.PEER_PORT, Ports.PEER_OFFSET);
   }
 
   /** Returns every port that the node opens: first that of its address, last the HTTP port. */
   public List<Integer> getPorts() {
-    int port = getAddress().port();
+    int port = getPort();
     IntStream protocolPorts =
         role == NodeRole.SERVER
             ? IntStream.of(port, getPeerPort())
             : IntStream.range(port, port + CoordinatorProcess.PORT_COUNT);
-    return IntStream.concat(protocolPorts, IntStream.of(getHttpAddress().port())).boxed().toList();
+    return IntStream.concat(protocolPorts, IntStream.of(getHttpPort())).boxed().toList();
   }
 
   /** Fails with the address of the first port that cannot be opened. */
@@ -152,15 +207,22 @@ public final class NodeConfig {
   /** Fails at the start, because the kernel would otherwise kill the node under load. */
   public void checkMemoryFits(long limitBytes) {
     long memoryBytes = values.get(Settings.MEMORY);
-    if (memoryBytes > limitBytes) {
+    int nodeCount = listNodes().size();
+    if (memoryBytes * nodeCount > limitBytes) {
       throw new ConfigException(
-          "memory=%dMiB exceeds the %dMiB of this machine or container"
-              .formatted(memoryBytes >> 20, limitBytes >> 20));
+          "memory=%dMiB%s exceeds the %dMiB of this machine or container"
+              .formatted(
+                  memoryBytes >> 20,
+                  nodeCount == 1 ? "" : " for each of " + nodeCount + " servers",
+                  limitBytes >> 20));
     }
   }
 
   public Path getDataDirectory() {
-    return values.get(Settings.DATA_DIR);
+    List<String> directories = getDataDirectories();
+    return directories.isEmpty()
+        ? values.get(Settings.DATA_DIR)
+        : Path.of(directories.get(getInstance()));
   }
 
   private Optional<Path> getTlsDirectory() {
@@ -175,7 +237,7 @@ public final class NodeConfig {
 
   /** Returns the options of the node's JVM. */
   public List<String> getJavaOptions() {
-    return JavaOptions.derive(role, values);
+    return isSupervisor() ? JavaOptions.SUPERVISOR_OPTIONS : JavaOptions.derive(role, values);
   }
 
   public ServerConfig createServerConfig() {

@@ -30,6 +30,18 @@ final class SettingValues {
         (name, text) -> texts.put(validateEntry(name, null, text, "the command line"), text));
   }
 
+  private SettingValues(SettingValues original) {
+    role = original.role;
+    texts.putAll(original.texts);
+  }
+
+  /** Returns a copy in which {@code setting} has the value {@code text}. */
+  SettingValues withValue(Setting<?> setting, String text) {
+    SettingValues copy = new SettingValues(this);
+    copy.texts.put(setting, text);
+    return copy;
+  }
+
   private static @Nullable NodeRole findPrefix(String key) {
     for (NodeRole candidate : NodeRole.values()) {
       if (key.startsWith(candidate + ".")) {

@@ -1,11 +1,13 @@
 package io.rowshard.node.config;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.rowshard.node.config.NodeRole.COORDINATOR;
 import static io.rowshard.node.config.NodeRole.SERVER;
 import static io.rowshard.protocol.config.ValueType.SIZE_UNITS;
 import static io.rowshard.protocol.config.ValueType.TIME_UNITS;
 import static io.rowshard.protocol.config.ValueType.formatQuantity;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.protocol.config.ClusterSetting;
@@ -38,7 +40,7 @@ public final class Settings {
           null,
           ValueType.DIRECTORY,
           null,
-          "Required. Holds all of this node's state; created if absent.");
+          "Holds all of this node's state; created if absent. Required without data-dirs.");
   static final Setting<String> LISTEN_HOST =
       new Setting<>(
           "listen-host",
@@ -95,6 +97,25 @@ public final class Settings {
           null,
           "Internal parameters as PATH=VALUE, separated by spaces. They may change between versions.");
 
+  /** Keeps the indexes, and so the ports, of the later entries of {@link #DATA_DIRS}. */
+  static final String UNUSED_DIRECTORY = "-";
+
+  static final int MAX_INSTANCE_COUNT = 100;
+
+  static final Setting<List<String>> DATA_DIRS =
+      new Setting<>(
+          "data-dirs",
+          SERVER,
+          new ValueType<>("DIR,...", Settings::parseDirectories),
+          null,
+          "Runs one server for each directory. Each has the given memory, and adds its index to the ports. An entry of - skips an index.");
+  static final Setting<Integer> INSTANCE =
+      new Setting<>(
+          "instance",
+          SERVER,
+          ValueType.createInteger("N", 0, MAX_INSTANCE_COUNT - 1),
+          null,
+          "Runs only the server with this index in data-dirs, from 0.");
   static final Setting<String> HOST =
       new Setting<>(
           "host",
@@ -202,6 +223,8 @@ public final class Settings {
           LOG_LEVEL,
           JAVA_OPTIONS,
           TUNING,
+          DATA_DIRS,
+          INSTANCE,
           HOST,
           PORT,
           PEER_PORT,
@@ -217,4 +240,24 @@ public final class Settings {
           SLOW_TIMEOUT);
 
   private Settings() {}
+
+  private static List<String> parseDirectories(String text) {
+    List<String> entries = Splitter.on(',').trimResults().splitToList(text);
+    checkArgument(
+        entries.size() <= MAX_INSTANCE_COUNT, "must have at most %s entries", MAX_INSTANCE_COUNT);
+    checkArgument(!entries.contains(""), "has an empty entry; to skip an index, write -");
+    List<Path> directories =
+        entries.stream()
+            .filter(entry -> !entry.equals(UNUSED_DIRECTORY))
+            .map(entry -> Path.of(entry).toAbsolutePath().normalize())
+            .toList();
+    checkArgument(!directories.isEmpty(), "must name a directory");
+    for (Path directory : directories) {
+      checkArgument(
+          directories.stream().filter(directory::startsWith).count() == 1,
+          "has %s twice, or inside another entry",
+          directory);
+    }
+    return entries;
+  }
 }

@@ -4,6 +4,7 @@ import static io.rowshard.node.config.NodeRole.COORDINATOR;
 import static io.rowshard.node.config.NodeRole.SERVER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.server.ServerConfig;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +40,48 @@ final class NodeConfigTest {
     config.checkMemoryFits(2L << 30);
     assertThatThrownBy(() -> config.checkMemoryFits(1L << 30))
         .hasMessageContaining("memory=2048MiB exceeds the 1024MiB");
+  }
+
+  @Test
+  void eachDataDirectoryIsAServerOfTheSameMachine() {
+    NodeConfig config = resolveDisks(Map.of("data-dirs", "a, -, c", "http-port", "9000"));
+
+    assertThat(config.listNodes())
+        .extracting(
+            NodeConfig::getDataDirectory,
+            NodeConfig::getPorts,
+            server -> server.createServerConfig().machine())
+        .containsExactly(
+            tuple(Path.of("a"), List.of(7400, 7900, 9000), "127.0.0.1"),
+            tuple(Path.of("c"), List.of(7402, 7902, 9002), "127.0.0.1"));
+    assertThat(config.listNodes()).noneMatch(NodeConfig::isSupervisor);
+    assertThatThrownBy(() -> config.checkMemoryFits(2L << 30))
+        .hasMessageContaining("memory=1536MiB for each of 2 servers exceeds the 2048MiB");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a,b   | data-dir  | c     | either data-dir or data-dirs",
+        "a,-,c | instance  | 1     | instance=1 must be an index of data-dirs, which has [0, 2]",
+        "a,b   | peer-port | 7401  | must differ",
+        "a,b   | port      | 65535 | at most 65535",
+        "a,,b  | port      | 7400  | has an empty entry",
+        "a,./a | port      | 7400  | twice",
+        "a,a/b | port      | 7400  | inside another entry",
+        "-     | port      | 7400  | must name a directory",
+      })
+  void inconsistentDataDirectoriesAreRefused(
+      String directories, String name, String value, String expectedMessage) {
+    assertThatThrownBy(() -> resolveDisks(Map.of("data-dirs", directories, name, value)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private static NodeConfig resolveDisks(Map<String, String> flags) {
+    return NodeConfig.resolve(
+        SERVER, Map.of("coordinators", REQUIRED.get("coordinators")), "test.conf", flags);
   }
 
   @Test
