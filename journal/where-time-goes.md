@@ -54,3 +54,7 @@ The machines were not busy with our code: it took a seventh of their cores. So t
 ### The generators
 
 The 30-server run used six generators of 8 cores. Its hosts withheld up to 38% from two of them, whose network then dropped packets: one had stalls of 14 s, and one failed 25 writes during the ramp. One large generator can thus set a run's tail, and the full run used 150 of 3 cores.
+
+## The next question
+
+Do the new recovery, the shedding from slow servers and the shorter silence timeout hold on machines whose hosts withhold CPU, or do they evict running servers? Pauses on one machine do not reproduce those hosts. Thirty servers answer that.
