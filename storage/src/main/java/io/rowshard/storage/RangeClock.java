@@ -71,6 +71,10 @@ final class RangeClock {
         : nowMillis;
   }
 
+  long prefetch() {
+    return nowMillis + table.get().getTableId();
+  }
+
   TableInfo getTable() {
     return table.get();
   }

@@ -41,6 +41,10 @@ public final class RangeLoadTracker {
     }
   }
 
+  long prefetch() {
+    return rowCount + sampleStride;
+  }
+
   public void addRead() {
     readCount++;
   }
