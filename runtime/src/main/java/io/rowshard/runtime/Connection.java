@@ -31,16 +31,6 @@ public interface Connection {
     void onFrame(ByteBuf frame);
 
     /**
-     * Loads into the CPU's cache what {@link #onFrame} will need for {@code frame}, which follows
-     * shortly. This changes no state, and accepts any bytes.
-     *
-     * @return any sum of the loaded values, so that the compiler keeps the loads
-     */
-    default long prefetch(ByteBuf frame) {
-      return 0;
-    }
-
-    /**
      * Reports that more bytes of a frame have arrived, and that it is still incomplete. An accepted
      * connection also repeats this while the frame waits for memory.
      */

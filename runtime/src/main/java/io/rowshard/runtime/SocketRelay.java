@@ -127,22 +127,12 @@ final class SocketRelay {
     int chargedBytes =
         FRAME_OVERHEAD_BYTES + Objects.requireNonNullElse(frame.unwrap(), frame).capacity();
     inboundBytes.addAndGet(chargedBytes);
-    return new TaskBatcher.Prefetchable() {
-      @Override
-      public long prefetch() {
-        return connection.closed || connection.handler == null
-            ? 0
-            : connection.handler.prefetch(frame);
-      }
-
-      @Override
-      public void run() {
-        try {
-          connection.deliver(frame);
-        } finally {
-          frame.release();
-          inboundBytes.addAndGet(-chargedBytes);
-        }
+    return () -> {
+      try {
+        connection.deliver(frame);
+      } finally {
+        frame.release();
+        inboundBytes.addAndGet(-chargedBytes);
       }
     };
   }

@@ -12,7 +12,6 @@ import io.rowshard.protocol.config.ClusterSettings;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
-import io.rowshard.protocol.rpc.RpcPeer;
 import io.rowshard.protocol.rpc.RpcServer;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Disk;
@@ -37,7 +36,6 @@ import io.rowshard.server.read.ReadGate;
 import io.rowshard.server.read.ReadProcessor;
 import io.rowshard.server.write.CreditService;
 import io.rowshard.server.write.DelayBudget;
-import io.rowshard.server.write.WritePrefetcher;
 import io.rowshard.storage.StorageEngines;
 import java.io.File;
 import java.io.IOException;
@@ -161,7 +159,6 @@ public final class StorageServer {
     StorageServer server = new StorageServer(context, membership);
 
     clientRpc.register(Methods.WRITE, server::handleWrite);
-    clientRpc.setPrefetcher(server::prefetchRequest);
     CreditService credits = new CreditService(loop, map, context.admission(), membership::getHost);
     clientRpc.register(Methods.REQUEST_CREDIT, credits::handleRequest);
     clientRpc.register(
@@ -313,13 +310,6 @@ public final class StorageServer {
    */
   public void closePeerPort() {
     peerListener.close();
-  }
-
-  private long prefetchRequest(int methodId, ByteBuf frame, int bodyOffset, RpcPeer peer) {
-    RangeHost host = membership.getHost();
-    return host != null && methodId == Methods.WRITE.id()
-        ? WritePrefetcher.prefetchRequest(host.getRanges(), frame, bodyOffset, peer)
-        : 0;
   }
 
   private void handleWrite(ByteBuf request, Responder<ByteBuf> responder) {

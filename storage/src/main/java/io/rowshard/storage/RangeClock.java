@@ -71,10 +71,6 @@ final class RangeClock {
         : nowMillis;
   }
 
-  long prefetch() {
-    return nowMillis + table.get().getTableId();
-  }
-
   TableInfo getTable() {
     return table.get();
   }

@@ -80,11 +80,6 @@ public final class WriteRequest {
     writeBatchHeader(target, rangeEpoch, rangeEpoch, unknownCount, mutationCount);
   }
 
-  /** Returns whether the batch at {@code offset} has one mutation and no unknown sequence. */
-  public static boolean isSingleMutation(ByteBuf body, int offset) {
-    return body.getInt(offset + 12) == 0 && body.getInt(offset + 16) == 1;
-  }
-
   private static void checkFraming(ByteBuf body) throws IOException {
     int endOffset = body.writerIndex();
     int offset = body.readerIndex() + HEADER_BYTES;

@@ -39,14 +39,6 @@ final class Frames {
             frame.getUnsignedByte(frame.readerIndex() + 1), frame.getUnsignedShort(bodyOffset));
   }
 
-  static long prefetch(ByteBuf frame, RpcServer.Prefetcher prefetcher, RpcPeer peer) {
-    int bodyOffset = frame.readerIndex() + HEADER_BYTES - Connection.LENGTH_BYTES;
-    return bodyOffset > frame.writerIndex()
-        ? 0
-        : prefetcher.prefetchRequest(
-            frame.getUnsignedByte(frame.readerIndex() + 1), frame, bodyOffset, peer);
-  }
-
   /** Moves to the body and returns true if {@code frame} is a handshake. */
   static boolean trySkipHandshakeHeader(ByteBuf frame) {
     int headerBytes = HEADER_BYTES - Connection.LENGTH_BYTES;

@@ -32,17 +32,11 @@ public final class RpcServer {
     long getMaxDelayNanos(int methodId, int firstBodyShort);
   }
 
-  /** See {@link Connection.Handler#prefetch}. The caller's role has not been checked. */
-  public interface Prefetcher {
-    long prefetchRequest(int methodId, ByteBuf frame, int bodyOffset, RpcPeer peer);
-  }
-
   private record Binding<Q, R>(Method<Q, R> method, Handler<Q, R> handler) {}
 
   private final Network network;
   private final long maxPendingBytes;
   private final @Nullable Binding<?, ?>[] bindings = new Binding<?, ?>[256];
-  private Prefetcher prefetcher = (methodId, frame, bodyOffset, peer) -> 0;
 
   /**
    * A connection is closed when a response would queue behind {@code maxPendingBytes}, not counting
@@ -56,10 +50,6 @@ public final class RpcServer {
   public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
     checkState(bindings[method.id()] == null, "method id %s is registered twice", method.id());
     bindings[method.id()] = new Binding<>(method, handler);
-  }
-
-  public void setPrefetcher(Prefetcher newPrefetcher) {
-    prefetcher = newPrefetcher;
   }
 
   public Network.Listener listen(Address address, int maxFrameBytes) throws IOException {
@@ -125,11 +115,6 @@ public final class RpcServer {
       } else {
         dispatchRequest(binding, callId, frame);
       }
-    }
-
-    @Override
-    public long prefetch(ByteBuf frame) {
-      return Frames.prefetch(frame, prefetcher, this);
     }
 
     private <Q, R> void dispatchRequest(Binding<Q, R> binding, int callId, ByteBuf body) {

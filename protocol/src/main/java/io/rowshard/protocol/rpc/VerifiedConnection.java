@@ -129,11 +129,6 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   }
 
   @Override
-  public long prefetch(ByteBuf frame) {
-    return verified ? handler.prefetch(frame) : 0;
-  }
-
-  @Override
   public void onPartialFrame() {
     if (verified) {
       handler.onPartialFrame();

@@ -50,11 +50,6 @@ public final class ClientAccount {
     this.budget = budget;
   }
 
-  /** See {@link io.rowshard.server.write.WritePrefetcher}. */
-  public long prefetch() {
-    return unreadBytes + writeFlow.prefetch();
-  }
-
   public RpcPeer getPeer() {
     return peer;
   }

@@ -18,11 +18,6 @@ public final class Flow {
   /** For a range, how many of its latest steps in succession each took longer than a slice. */
   long overrunCount;
 
-  /** See {@link io.rowshard.server.write.WritePrefetcher}. */
-  public long prefetch() {
-    return overrunCount;
-  }
-
   /** A single slow step may be a pause of the process, so a cheap flow stays cheap after it. */
   void recordStep(boolean isSlow) {
     isCheap = !isSlow || (isCheap && !wasLastStepSlow);

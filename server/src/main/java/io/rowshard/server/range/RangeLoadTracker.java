@@ -41,10 +41,6 @@ public final class RangeLoadTracker {
     }
   }
 
-  long prefetch() {
-    return rowCount + sampleStride;
-  }
-
   public void addRead() {
     readCount++;
   }

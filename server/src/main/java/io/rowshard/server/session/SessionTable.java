@@ -35,14 +35,6 @@ final class SessionTable {
   private int slotMask = MIN_SLOT_COUNT - 1;
   private int sessionCount;
 
-  /** Loads the session's home slot and its successor, without a branch on their content. */
-  long prefetch(SessionId id) {
-    int slot = getHomeSlot(id.high(), id.low());
-    return get(slot, Field.HIGHEST_SEQUENCE)
-        + get((slot + 1) & slotMask, Field.ID_LOW)
-        + get((slot + 2) & slotMask, Field.OUTCOME_COUNT);
-  }
-
   int find(SessionId id) {
     int slot = probeForSlot(id.high(), id.low());
     return isUsed(slot) ? slot : ABSENT;

@@ -1,7 +1,6 @@
 package io.rowshard.storage.entry;
 
 import com.google.common.hash.Hashing;
-import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.client.MutationView;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -87,12 +86,6 @@ public final class EntryKey {
               mutation.getIdempotencyKeyLength())
           .appendShort(mutation.getKeyLength());
     }
-  }
-
-  /** Appends the key of a row's entry. */
-  public static void appendRowKey(
-      ByteBuilder target, ByteBuf buffer, int keyOffset, int keyLength) {
-    target.appendByte(Namespace.ROW.prefix).append(buffer, keyOffset, keyLength);
   }
 
   /** Returns the hashed key that replaces the entry key of an idempotency key. */

@@ -32,11 +32,6 @@ final class Arena {
     return (long) chunkCount << chunkShift;
   }
 
-  /** Loads the last byte of an arena that is not empty. */
-  long prefetch() {
-    return chunks[chunkCount - 1].get((int) (length - 1) & (chunkBytes - 1));
-  }
-
   void append(Slice source) {
     for (int offset = source.getOffset(); offset < source.getEndOffset(); ) {
       if (length == getCapacity()) {

@@ -49,13 +49,6 @@ final class KeyTable {
     return (int) slots[findSlot(key, (int) hash)] - 1;
   }
 
-  /** Requires a key, and loads the ends of the arrays as well as the home slot of {@code hash}. */
-  long prefetch(long hash) {
-    return slots[(int) hash & (slots.length - 1)]
-        + keyOffsets.getInt(getKeyCount())
-        + keys.getArray()[keys.getLength() - 1];
-  }
-
   int findOrAdd(Slice key, long hash) {
     int slot = findSlot(key, (int) hash);
     if (slots[slot] != 0) {

@@ -182,18 +182,6 @@ public final class Memtable {
     return id;
   }
 
-  /** Loads what adding a new {@code key} would change, and returns a sum of those values. */
-  public long prefetch(Slice key) {
-    int lastId = headAddresses.size() - 1;
-    return lastId < 0
-        ? 0
-        : keys.prefetch(key.computeHash())
-            + arena.prefetch()
-            + headAddresses.getLong(lastId)
-            + writeCounts.getInt(lastId)
-            + chainBytes.getInt(lastId);
-  }
-
   private void setHead(int id, Slice version, long previousAddress, Workspace workspace) {
     headAddresses.set(id, arena.getLength());
     workspace
