@@ -39,6 +39,12 @@ public interface ReplicatedLog {
    */
   void confirmOwnership(Runnable onConfirm);
 
+  /**
+   * Like {@link #confirmOwnership}, but waits for no commit, and therefore for no disk. These
+   * callbacks run in call order.
+   */
+  void awaitBarrier(Runnable onConfirm);
+
   /** Declares that committed manifests cover every record at or below {@code lsn}. */
   void release(long lsn);
 

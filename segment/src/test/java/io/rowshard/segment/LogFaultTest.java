@@ -66,6 +66,7 @@ class LogFaultTest {
 
     if (scenario.ownerRunning) {
       CompletableFuture<Void> confirmation = log.confirmOwnership();
+      log.log.awaitBarrier(() -> confirmation.complete(null));
       log.append(10);
       scenario.simulation.runFor(ofSeconds(20));
       assertThat(confirmation).isNotDone();

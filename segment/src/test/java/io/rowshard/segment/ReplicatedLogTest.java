@@ -315,6 +315,32 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void barrierOvertakesEarlierAndLaterGroups() {
+    cluster.servers.forEach(server -> server.getDisk().setExtraLatency(ofMillis(10)));
+    List<Long> committedLsns = new ArrayList<>();
+    log.append(10);
+    log.log.awaitBarrier(() -> committedLsns.add(log.committedLsn));
+    log.log.awaitBarrier(() -> committedLsns.add(log.committedLsn));
+    log.append(10);
+
+    log.awaitCommit();
+
+    assertThat(committedLsns).containsExactly(1L, 1L);
+    assertThat(log.owner.getCounter("log.barriers")).isEqualTo(1);
+  }
+
+  @Test
+  void sendsAnOvertakingBarrierAgainAfterASwitch() {
+    holders.get(1).process.pause();
+    CompletableFuture<Void> confirmation = new CompletableFuture<>();
+
+    log.log.awaitBarrier(() -> confirmation.complete(null));
+
+    cluster.simulation.await(confirmation, ofMillis(50));
+    assertThat(log.owner.getCounter("log.barriers")).isEqualTo(2);
+  }
+
+  @Test
   void sendsABarrierAgainAfterASwitch() {
     holders.get(1).process.pause();
 

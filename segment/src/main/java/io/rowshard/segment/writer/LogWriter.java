@@ -66,6 +66,9 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
+  /** The waiters that need no commit, and so overtake the others. */
+  private final ArrayDeque<Waiter> barrierWaiters = new ArrayDeque<>();
+
   /** In the order of their first use, so {@link #current} is the last. */
   private final List<OpenSegment> unsealedSegments = new ArrayList<>();
 
@@ -92,6 +95,10 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private long sentSequence;
   private long acknowledgedSequence;
   private long requiredSequence;
+
+  /** That of the last barrier, or 0 if its segment is abandoned. */
+  private long barrierSequence;
+
   private boolean barrierScheduled;
   private boolean isAwaitingLease;
   private boolean closed;
@@ -163,6 +170,14 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   }
 
   @Override
+  public void awaitBarrier(Runnable onConfirm) {
+    if (!closed) {
+      barrierWaiters.addLast(new Waiter(0, sentSequence + 1, context.getNowNanos(), onConfirm));
+      scheduleBarrier();
+    }
+  }
+
+  @Override
   public void release(long lsn) {
     if (!closed) {
       catalog.release(Math.min(lsn, committedLsn));
@@ -184,7 +199,11 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
 
   @Override
   public long getStallNanos() {
-    Waiter oldest = waiters.peekFirst();
+    return Math.max(getWaitNanos(waiters), getWaitNanos(barrierWaiters));
+  }
+
+  private long getWaitNanos(ArrayDeque<Waiter> queue) {
+    Waiter oldest = queue.peekFirst();
     return oldest == null ? 0 : context.getNowNanos() - oldest.startNanos;
   }
 
@@ -210,6 +229,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
     uncommittedGroups.values().forEach(group -> group.bytes().release());
     uncommittedGroups.clear();
     waiters.clear();
+    barrierWaiters.clear();
     unsealedSegments.clear();
     current = null;
   }
@@ -274,11 +294,16 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
               });
       return;
     }
+    completeWaiters(barrierWaiters);
+    completeWaiters(waiters);
+  }
+
+  private void completeWaiters(ArrayDeque<Waiter> queue) {
     Waiter waiter;
-    while ((waiter = waiters.peekFirst()) != null
+    while ((waiter = queue.peekFirst()) != null
         && waiter.lsn <= committedLsn
         && waiter.sequence <= acknowledgedSequence) {
-      waiters.removeFirst().callback.run();
+      queue.removeFirst().callback.run();
     }
   }
 
@@ -380,9 +405,16 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
         && current.hasCapacity(group, limitBytes);
   }
 
-  /** Defers the barrier, because a group that is appended in the meantime replaces it. */
+  /** A later group replaces a barrier only for those who wait for a sync anyway. */
+  private boolean needsBarrier() {
+    return requiredSequence > sentSequence
+        || (!barrierWaiters.isEmpty()
+            && barrierWaiters.getLast().sequence > Math.max(barrierSequence, acknowledgedSequence));
+  }
+
+  /** Defers the barrier, so that the calls of one iteration of the loop share it. */
   private void scheduleBarrier() {
-    if (barrierScheduled || requiredSequence <= sentSequence) {
+    if (barrierScheduled || !needsBarrier()) {
       return;
     }
     barrierScheduled = true;
@@ -391,11 +423,10 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
         .execute(
             () -> {
               barrierScheduled = false;
-              if (requiredSequence > sentSequence
-                  && current != null
-                  && !current.hasBarrierInFlight()) {
+              if (needsBarrier() && current != null && !current.hasBarrierInFlight()) {
                 context.metrics().barriers.increment();
-                current.sendBarrier(++sentSequence);
+                barrierSequence = ++sentSequence;
+                current.sendBarrier(barrierSequence);
                 latenessTimer.start();
               }
             });
@@ -483,6 +514,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   private void abandonSegments() {
     unsealedSegments.forEach(OpenSegment::abandon);
     current = null;
+    barrierSequence = 0;
     sentLsn = committedLsn;
     if (requiredSequence > acknowledgedSequence) {
       requiredSequence = sentSequence + 1;

@@ -20,6 +20,9 @@ public final class RangeLogPosition {
   private long frozenRowBytes;
   private long lastLsn;
 
+  /** The last group before {@link #lastLsn} that has a record of this range. */
+  private long previousLsn;
+
   /** One bit for the hash of each row written in the group {@link #lastLsn}. */
   private long lastGroupRowMask;
 
@@ -34,7 +37,7 @@ public final class RangeLogPosition {
   /** Whether the first of {@link #uncoveredLsns} is that of such a memtable. */
   private boolean isReplayUncovered;
 
-  /** Returns a mask with one bit set, for {@link #isWrittenIn}. */
+  /** Returns a mask with one bit set, for {@link #findLastLsn}. */
   public static long getRowMask(ByteBuf buffer, int keyOffset, int keyLength) {
     int hash = 0;
     for (int i = Math.max(0, keyLength - 16); i < keyLength; i++) {
@@ -46,8 +49,16 @@ public final class RangeLogPosition {
   /** Notes a record of {@code length} bytes, {@code logOffset} bytes from the start of the log. */
   public void addRecord(long lsn, long logOffset, int length, long rowMask) {
     addMemtableBytes(lsn, logOffset, length);
-    lastGroupRowMask = lsn == lastLsn ? lastGroupRowMask | rowMask : rowMask;
-    lastLsn = lsn;
+    addRows(lsn, rowMask);
+  }
+
+  private void addRows(long lsn, long rowMask) {
+    if (lsn != lastLsn) {
+      previousLsn = lastLsn;
+      lastLsn = lsn;
+      lastGroupRowMask = 0;
+    }
+    lastGroupRowMask |= rowMask;
   }
 
   /**
@@ -73,9 +84,9 @@ public final class RangeLogPosition {
     return unflushedReplay;
   }
 
-  /** Returns false only if the open group {@code lsn} has no record of a row in {@code rowMask}. */
-  public boolean isWrittenIn(long lsn, long rowMask) {
-    return lastLsn == lsn && (lastGroupRowMask & rowMask) != 0;
+  /** Returns an LSN above which no group has a record of a row in {@code rowMask}. */
+  public long findLastLsn(long rowMask) {
+    return (lastGroupRowMask & rowMask) != 0 ? lastLsn : previousLsn;
   }
 
   public long getLastLsn() {
@@ -127,8 +138,7 @@ public final class RangeLogPosition {
    * if they stay incomplete: their sessions may expire, and a replay would then apply them again.
    */
   public void addCopies(long lsn) {
-    lastGroupRowMask = -1;
-    lastLsn = lsn;
+    addRows(lsn, /* rowMask= */ -1);
   }
 
   /**

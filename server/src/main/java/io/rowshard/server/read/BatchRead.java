@@ -47,7 +47,7 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
   private long resultBytes;
 
   private long reservedBytes;
-  private boolean revealsOpenGroup;
+  private long revealedLsn;
 
   /** Set when the barrier has ended, and run when no get is running. */
   private @Nullable Runnable answer;
@@ -111,7 +111,8 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
   private void startGet(Range range, byte[] key, int index) {
     context.metrics().reads.increment();
     range.getLoad().addRead();
-    revealsOpenGroup |= context.isInOpenGroup(range, ReadProcessor.getRowMask(key));
+    revealedLsn =
+        Math.max(revealedLsn, range.getLogPosition().findLastLsn(ReadProcessor.getRowMask(key)));
     long previousSnapshotBytes = context.snapshotBytes().getAsLong();
     CompletableFuture<ByteBuf> page =
         range.getStore().get(key, requireNonNull(selection), responder.getCaller());
@@ -192,7 +193,7 @@ final class BatchRead extends Task implements GroupCommitter.Waiter {
     if (resultBytes > GET_COST_BYTES) {
       markExpensive();
     }
-    context.holdResponse(this, revealsOpenGroup);
+    context.groups().holdForLsn(this, revealedLsn);
   }
 
   @Override

@@ -44,9 +44,9 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves gets and scan pages. A read takes its snapshot when it starts, and is held until that
- * state is committed and the log's replicas have confirmed that this server still owns it. No lease
- * or clock is involved. Each page of a large row is a get, and so passes the same checks.
+ * Serves gets and scan pages. A read takes its snapshot when it starts, and is held until the state
+ * of its rows is committed and the log's replicas have confirmed that this server still owns it. No
+ * lease or clock is involved. Each page of a large row is a get, and so passes the same checks.
  */
 public final class ReadProcessor {
   static final int GET_COST_BYTES = 16 << 10;
@@ -329,7 +329,7 @@ public final class ReadProcessor {
         tracked.finish();
       } else {
         startEvaluation();
-        context.holdResponse(this, context.isInOpenGroup(range, target.rowMask));
+        context.groups().holdForLsn(this, range.getLogPosition().findLastLsn(target.rowMask));
       }
       return Status.DONE;
     }
@@ -366,7 +366,7 @@ public final class ReadProcessor {
       }
       resizeReservation(GET_COST_BYTES);
       denialReason = reason;
-      context.holdResponse(this, /* revealsOpenGroup= */ false);
+      context.groups().holdForLsn(this, /* lsn= */ 0);
       return Status.DONE;
     }
 

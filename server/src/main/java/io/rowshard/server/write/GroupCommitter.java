@@ -54,6 +54,9 @@ public final class GroupCommitter {
   /** The waiters of each group and barrier that the log has not completed, oldest first. */
   private final Deque<List<Waiter>> heldWaiters = new ArrayDeque<>();
 
+  /** The waiters that need only a barrier, oldest first. */
+  private final Deque<Waiter> barrierWaiters = new ArrayDeque<>();
+
   private long dueNanos = Long.MAX_VALUE;
 
   /** Null unless replies are suspended; then the waiters whose state is committed. */
@@ -166,6 +169,21 @@ public final class GroupCommitter {
     }
   }
 
+  /**
+   * Holds a reply that reveals no record above {@code lsn}. If that group has committed, the reply
+   * waits for a barrier, but for no other group.
+   */
+  public void holdForLsn(Waiter waiter, long lsn) {
+    if (lsn > appendedLsn) {
+      holdForAllRecords(waiter, loop.getMonotonicNanos());
+    } else if (lsn > committedLsn || isClosed) {
+      holdForAppendedGroups(waiter);
+    } else {
+      barrierWaiters.add(waiter);
+      log.awaitBarrier(() -> releaseWaiters(List.of(barrierWaiters.remove())));
+    }
+  }
+
   /** Holds a reply that reveals nothing of the open group. This costs a barrier, but no sync. */
   public void holdForAppendedGroups(Waiter waiter) {
     if (isClosed) {
@@ -220,7 +238,10 @@ public final class GroupCommitter {
   }
 
   private void releaseOldestWaiters() {
-    List<Waiter> waiters = heldWaiters.remove();
+    releaseWaiters(heldWaiters.remove());
+  }
+
+  private void releaseWaiters(List<Waiter> waiters) {
     if (suspendedWaiters == null) {
       waiters.forEach(Waiter::onCommit);
     } else {
@@ -273,6 +294,8 @@ public final class GroupCommitter {
       suspendedWaiters = null;
     }
     heldWaiters.add(groupWaiters);
+    heldWaiters.add(List.copyOf(barrierWaiters));
+    barrierWaiters.clear();
     heldWaiters.forEach(waiters -> waiters.forEach(Waiter::onAbort));
     heldWaiters.clear();
   }

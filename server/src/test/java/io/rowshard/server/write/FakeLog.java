@@ -38,6 +38,11 @@ public final class FakeLog implements ReplicatedLog {
   }
 
   @Override
+  public void awaitBarrier(Runnable onConfirm) {
+    callbacks.add(onConfirm);
+  }
+
+  @Override
   public void release(long lsn) {}
 
   @Override

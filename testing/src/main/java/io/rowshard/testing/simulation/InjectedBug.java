@@ -55,6 +55,7 @@ enum InjectedBug {
   RESTARTED_REPLICA_TRUSTED,
   NO_READ_BARRIER,
   READ_OF_OPEN_GROUP,
+  READ_OF_UNCOMMITTED_GROUP,
   SESSIONS_NOT_FLUSHED,
   SESSIONS_NOT_REPLAYED,
   NO_EXPIRY_FLOOR,
@@ -233,10 +234,14 @@ enum InjectedBug {
           replaceUses(
               "server.read.ReadProcessor$Read",
               "runStep",
-              "holdResponse",
-              "if (!$2 && range.getLogPosition().getLastLsn() <= $0.groups().getCommittedLsn()) { $1.onCommit(); } else { $proceed($$); }");
+              "holdForLsn",
+              "if ($2 <= $0.getCommittedLsn()) { $1.onCommit(); } else { $proceed($$); }");
       case READ_OF_OPEN_GROUP ->
-          replaceBody("server.range.RangeLogPosition", "isWrittenIn", "return false;");
+          prependCode(
+              "server.write.GroupCommitter", "holdForLsn", "$2 = Math.min($2, appendedLsn);");
+      case READ_OF_UNCOMMITTED_GROUP ->
+          prependCode(
+              "server.write.GroupCommitter", "holdForLsn", "if ($2 <= appendedLsn) { $2 = 0L; }");
       case SESSIONS_NOT_FLUSHED ->
           replaceBody("server.session.RangeSessions", "createCheckpoint", "return new byte[0];");
       case SESSIONS_NOT_REPLAYED ->

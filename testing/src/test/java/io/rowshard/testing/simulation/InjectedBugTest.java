@@ -159,6 +159,11 @@ final class InjectedBugTest {
     Class<?> merge = RangeMergeScenarioTest.class;
     Class<?> replay = UnflushedReplayScenarioTest.class;
     return switch (bug) {
+      case READ_OF_UNCOMMITTED_GROUP ->
+          new ScenarioTest(
+              VisibilityScenarioTest.class,
+              "readWaitsForAGroupOfItsRowThatIsNotTheLastOfItsRange",
+              "the get of an uncommitted row");
       case REPLAY_NEVER_FLUSHED ->
           new ScenarioTest(
               replay, "idleRangeFlushesItsReplayAndReleasesTheClosedLog", "the closed log");

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.client.Increment;
+import io.rowshard.client.Put;
 import io.rowshard.client.WriteResult;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.GetBatchRequest;
@@ -57,6 +58,45 @@ class VisibilityScenarioTest {
     assertThat(replies).noneMatch(CompletableFuture::isDone);
     setDiskLatency(Duration.ZERO);
     replies.forEach(simulation::await);
+  }
+
+  @Test
+  void readWaitsOnlyForTheGroupsOfItsRow() {
+    scenario.save(createPut("first"));
+    setDiskLatency(Duration.ofMillis(500));
+    CompletableFuture<?> otherRow = scenario.client.write(createOtherPut());
+    simulation.runFor(Duration.ofMillis(50));
+
+    CompletableFuture<?> get = sendGet(scenario.getOwner(), scenario.getRange());
+    CompletableFuture<?> batch = sendBatch(scenario.getOwner(), scenario.getRange());
+    CompletableFuture<?> scan = sendScan(scenario.getOwner(), scenario.getRange());
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(get).isCompleted();
+    assertThat(batch).isCompleted();
+    assertThat(List.of(otherRow, scan)).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void readWaitsForAGroupOfItsRowThatIsNotTheLastOfItsRange() {
+    scenario.readRow();
+    scenario.save(createOtherPut());
+    setDiskLatency(Duration.ofMillis(500));
+    scenario.observer.write(createPut("first"));
+    simulation.runFor(Duration.ofMillis(50));
+    scenario.client.write(createOtherPut());
+    simulation.runFor(Duration.ofMillis(50));
+
+    CompletableFuture<?> get = sendGet(scenario.getOwner(), scenario.getRange());
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(get).as("the get of an uncommitted row").isNotDone();
+    setDiskLatency(Duration.ZERO);
+    simulation.await(get);
+  }
+
+  private static Put createOtherPut() {
+    return new Put(TABLE, Scenario.toBytes("other")).add("value", Scenario.toBytes("other"));
   }
 
   @Test
