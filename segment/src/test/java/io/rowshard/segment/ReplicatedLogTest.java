@@ -74,12 +74,8 @@ class ReplicatedLogTest {
     cluster.servers.stream()
         .skip(1)
         .forEach(server -> server.machine.setCpuSteal(0.4, ofMillis(5), ofMillis(150)));
-    long endNanos = cluster.simulation.getNowNanos() + ofSeconds(30).toNanos();
 
-    while (cluster.simulation.getNowNanos() < endNanos) {
-      log.commitGroups(1);
-      cluster.simulation.runFor(ofMillis(20));
-    }
+    commitSteadily(ofSeconds(30));
 
     assertThat(log.owner.getCounter("log.switches.late")).isBetween(20L, 38L);
   }
@@ -118,6 +114,49 @@ class ReplicatedLogTest {
 
     assertThat(slowServer.getCounter("log.bytes")).isGreaterThan(startBytes);
     log.assertRecoverable(slowServer);
+  }
+
+  @Test
+  void prefersFasterFollowersAndMeasuresALaggingOneAgainLater() {
+    Server laggingServer = holders.get(1);
+    laggingServer.getDisk().setExtraLatency(ofMillis(5));
+    commitSteadily(ofSeconds(25));
+    long startBytes = laggingServer.getCounter("log.bytes");
+
+    commitSteadily(ofSeconds(20));
+
+    assertThat(laggingServer.getCounter("log.bytes")).isEqualTo(startBytes);
+    assertThat(log.owner.getCounter("log.switches.late")).isZero();
+
+    laggingServer.getDisk().setExtraLatency(Duration.ZERO);
+    commitSteadily(ofSeconds(60));
+
+    assertThat(laggingServer.getCounter("log.bytes")).isGreaterThan(startBytes);
+  }
+
+  @Test
+  void keepsALaggingFollowerThatIsAloneInItsRack() {
+    Server laggingServer = cluster.getServer(2);
+    cluster.servers.forEach(
+        server ->
+            server.publish(
+                info -> info.setRack(server == laggingServer ? "b" : "a" + server.serverId % 2)));
+    laggingServer.getDisk().setExtraLatency(ofMillis(5));
+
+    commitSteadily(ofSeconds(30));
+
+    assertThat(log.manifest.getSegmentsList())
+        .filteredOn(SegmentInfo::getSealed)
+        .last()
+        .matches(segment -> log.getHolders(segment).contains(laggingServer));
+  }
+
+  private void commitSteadily(Duration duration) {
+    long endNanos = cluster.simulation.getNowNanos() + duration.toNanos();
+    while (cluster.simulation.getNowNanos() < endNanos) {
+      log.commitGroups(1);
+      cluster.simulation.runFor(ofMillis(20));
+    }
   }
 
   @Test

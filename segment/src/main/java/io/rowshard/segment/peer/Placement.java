@@ -36,8 +36,9 @@ public final class Placement {
   public static final int REPLICA_COUNT = Limits.REPLICA_COUNT;
 
   private static final int SCATTER_WIDTH = 8;
-  private static final int INACTIVE_PENALTY = 2;
-  private static final int SUSPECT_PENALTY = 4;
+  private static final int LAGGING_PENALTY = 2;
+  private static final int INACTIVE_PENALTY = 5;
+  private static final int SUSPECT_PENALTY = 10;
 
   /** One replica that will not respond is worse than any number that may be late. */
   private static final int SILENT_RACK_PENALTY = (REPLICA_COUNT + 1) * SUSPECT_PENALTY;
@@ -54,6 +55,7 @@ public final class Placement {
   private final Suspects lateServers;
   private final Suspects failedServers;
   private final SilentRacks silentRacks;
+  private final FollowerLags followerLags = new FollowerLags();
   private final Int2LongMap downSinceNanos = new Int2LongOpenHashMap();
   private IntSet slowServerIds = IntSet.of();
   private int localServerId;
@@ -125,6 +127,10 @@ public final class Placement {
     if (server != null && isRemoteRack(server.getRack())) {
       silentRacks.recordFailure(server);
     }
+  }
+
+  public FollowerLags getFollowerLags() {
+    return followerLags;
   }
 
   public SilentRacks getSilentRacks() {
@@ -210,10 +216,22 @@ public final class Placement {
 
   /**
    * Returns the replicas of a new segment, or an empty list unless three machines are left that
-   * span {@link Topology#getMinRackCount} racks.
+   * span {@link Topology#getMinRackCount} racks. It avoids lagging followers if that costs no rack.
    */
   public List<SegmentReplica> chooseLogReplicas(int rotation, IntPredicate isExcluded) {
-    return chooseEligibleServers(rotation, server -> !isExcluded.test(server.getServerId()));
+    Predicate<ServerInfo> isEligible = server -> !isExcluded.test(server.getServerId());
+    List<SegmentReplica> replicas = chooseEligibleServers(rotation, isEligible);
+    if (replicas.stream().noneMatch(replica -> followerLags.isLagging(replica.getServerId()))) {
+      return replicas;
+    }
+    List<SegmentReplica> faster =
+        chooseEligibleServers(
+            rotation, isEligible.and(server -> !followerLags.isLagging(server.getServerId())));
+    return !faster.isEmpty()
+            && countRacks(faster) >= countRacks(replicas)
+            && getPenalty(faster) < getPenalty(replicas)
+        ? faster
+        : replicas;
   }
 
   /** As {@link #chooseLogReplicas}, but on a full disk only if the cluster is full. */
@@ -230,6 +248,7 @@ public final class Placement {
     int penalty = 1;
     for (SegmentReplica replica : replicas) {
       penalty += getPenalty(replica.getServerId());
+      penalty += followerLags.isLagging(replica.getServerId()) ? LAGGING_PENALTY : 0;
       penalty -= replica.getServerId() == localServerId ? 1 : 0;
     }
     return penalty;

@@ -522,7 +522,7 @@ final class LogWriter implements ReplicatedLog, OpenSegment.Listener {
   }
 
   private void activateSpare(SegmentInfo spare) {
-    current = new OpenSegment(context, writer.peers(), spare, sentLsn + 1, latenessPolicy, this);
+    current = new OpenSegment(context, writer, spare, sentLsn + 1, latenessPolicy, this);
     unsealedSegments.add(current);
     sealSegments();
     catalog.markUsed(spare.getFileId(), writer.placement().isMisplaced(spare.getReplicasList()));

@@ -1,5 +1,6 @@
 package io.rowshard.segment.writer;
 
+import io.rowshard.segment.peer.FollowerLags;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FileRequest;
 import io.rowshard.protocol.proto.SegmentInfo;
@@ -37,6 +38,7 @@ final class OpenSegment {
 
   private final SegmentContext context;
   private final Peers peers;
+  private final FollowerLags followerLags;
   private final SegmentInfo info;
   private final LatenessPolicy latenessPolicy;
   private final Listener listener;
@@ -52,13 +54,14 @@ final class OpenSegment {
 
   OpenSegment(
       SegmentContext context,
-      Peers peers,
+      WriterContext writer,
       SegmentInfo info,
       long firstLsn,
       LatenessPolicy latenessPolicy,
       Listener listener) {
     this.context = context;
-    this.peers = peers;
+    this.peers = writer.peers();
+    this.followerLags = writer.placement().getFollowerLags();
     this.info = info;
     this.latenessPolicy = latenessPolicy;
     this.listener = listener;
@@ -193,7 +196,11 @@ final class OpenSegment {
           method,
           request,
           acknowledged -> {
-            call.acknowledge(replicaIndex, context.getNowNanos());
+            long nowNanos = context.getNowNanos();
+            call.acknowledge(replicaIndex, nowNanos);
+            if (!peers.isLocal(serverId) && method.equals(SegmentMethods.APPEND)) {
+              followerLags.recordLag(serverId, call.getLagNanos(), nowNanos);
+            }
             latenessPolicy.recordAcknowledgement(call);
             if (!abandoned && !peers.isLocal(serverId) && call.tryRecordRemoteResponse()) {
               // A delay that all remote replicas share is probably that of the local machine.

@@ -11,6 +11,7 @@ final class ReplicatedCall {
   private final long sentNanos;
   private final long backlogBytes;
   private int acknowledgedMask;
+  private long firstLatencyNanos;
   private long latencyNanos;
   private boolean hasRemoteResponse;
 
@@ -22,8 +23,16 @@ final class ReplicatedCall {
   }
 
   void acknowledge(int replicaIndex, long nowNanos) {
-    acknowledgedMask |= 1 << replicaIndex;
     latencyNanos = nowNanos - sentNanos;
+    if (acknowledgedMask == 0) {
+      firstLatencyNanos = latencyNanos;
+    }
+    acknowledgedMask |= 1 << replicaIndex;
+  }
+
+  /** Returns the time from the first acknowledgement to the latest. */
+  long getLagNanos() {
+    return latencyNanos - firstLatencyNanos;
   }
 
   /** Returns true for the first response of a remote replica. */

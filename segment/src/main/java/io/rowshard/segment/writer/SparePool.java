@@ -153,8 +153,10 @@ final class SparePool {
     }
     int targetCount = context.config().minSpareCount() + getDemandCount();
     int maxCount = targetCount + MAX_SURPLUS_COUNT;
+    int preferredCount = targetCount - countReserves();
     Set<Spare> required =
-        new HashSet<>(provideSpares(NO_SERVER, /* allowSilentRack= */ true, targetCount, maxCount));
+        new HashSet<>(
+            provideSpares(NO_SERVER, /* allowSilentRack= */ true, preferredCount, maxCount));
     for (SegmentReplica replica : currentReplicas) {
       required.addAll(provideAlternative(serverId -> serverId == replica.getServerId(), maxCount));
     }
@@ -170,6 +172,22 @@ final class SparePool {
           .toList()
           .forEach(this::abandonSpare);
     }
+  }
+
+  /**
+   * Counts the spares that cover the demand although a replica is slow or was late. Where every
+   * server has stalls, replacing them all would create several spares for each switch.
+   */
+  private int countReserves() {
+    List<SegmentReplica> replicas = placement.chooseLogReplicas(rotation, NO_SERVER);
+    int penalty = placement.getPenalty(replicas);
+    return (int)
+        spares.stream()
+            .filter(spare -> getPenalty(spare) > penalty + 1 && !isRetired(spare))
+            .filter(spare -> spare.excludes(placement::hasFailed))
+            .filter(spare -> spare.info.getReplicasList().stream().noneMatch(this::isInSilentRack))
+            .limit(getDemandCount())
+            .count();
   }
 
   boolean hasReadySpare() {
