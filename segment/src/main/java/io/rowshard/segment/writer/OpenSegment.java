@@ -1,6 +1,5 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.peer.FollowerLags;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FileRequest;
 import io.rowshard.protocol.proto.SegmentInfo;
@@ -10,6 +9,7 @@ import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.GroupFormat;
 import io.rowshard.segment.format.GroupPayload;
 import io.rowshard.segment.peer.AppendRequest;
+import io.rowshard.segment.peer.FollowerLags;
 import io.rowshard.segment.peer.Peers;
 import io.rowshard.segment.peer.Peers.Traffic;
 import io.rowshard.segment.peer.SegmentMethods;

@@ -68,10 +68,13 @@ final class FaultIsolationScenarioTest {
     }
   }
 
-  /** About half of the seeds stall. */
+  /**
+   * No file may lie in one rack while another has a live server. The server that is cut off
+   * registers again after each eviction. In between, the cluster counts as full.
+   */
   @Test
   @ExpectedToFail(
-      value = "Writes stall for about 10 s; the cause is not established",
+      value = "Writes wait for about 10 s, until both other racks are evicted as unusable",
       withExceptions = MultipleFailuresError.class)
   void otherRangesDoNotStallWhileOneRackIsFullAndAnotherIsCutOff() {
     for (int index = 0; index < 100; index++) {
@@ -83,7 +86,8 @@ final class FaultIsolationScenarioTest {
       if (violation != null) {
         assertThat(violation)
             .hasMessageContaining(Kind.HEALTHY_RANGE_STALLED.name())
-            .hasMessageFindingMatch("latency=PT([4-9]|1[01])[.\\d]*S failure=null");
+            .hasMessageFindingMatch(
+                "latency=PT([4-9]|1[01])[.\\d]*S failure=null|NOT_APPLIED: .* the cluster is full");
       }
       assertSoftly(softly -> softly.assertThat(violation).isNull());
     }
