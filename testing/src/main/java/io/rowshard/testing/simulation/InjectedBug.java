@@ -107,7 +107,19 @@ enum InjectedBug {
   SHARDS_NOT_REPAIRED,
   REPAIRED_SHARD_NOT_LISTED,
   MISSING_REPLICA_IS_EVIDENCE,
-  MISSING_REPLICAS_NOT_REPORTED;
+  MISSING_REPLICAS_NOT_REPORTED,
+  UNCOMMITTED_CHANGES_SERVED,
+  CHANGES_SERVED_WITHOUT_BARRIER,
+  CHANGES_SERVED_BEFORE_PENDING,
+  CHANGES_SERVED_AFTER_RELEASE,
+  NO_TICK_AT_ASSIGNMENT,
+  POSITIONS_CHANGED_BY_REPLAY,
+  DUPLICATE_PENDING_CHANGE,
+  WATERMARK_OF_PARTIAL_PAGE,
+  MERGE_TAKES_LOWER_CHANGE_FLOOR,
+  CHANGE_FILE_NOT_FLUSHED,
+  COPY_POSITION_TOO_LOW,
+  PURGE_KEEPS_CHANGES;
 
   /** Returns the edits that make up this bug. */
   List<Rewrite> createRewrites() {
@@ -121,6 +133,10 @@ enum InjectedBug {
                   "server.range.RangeLogPosition",
                   "onManifestCommit",
                   "if (unflushedReplay != null) return;"));
+      case CHANGES_SERVED_AFTER_RELEASE ->
+          List.of(
+              createRewrite(),
+              replaceUses("storage.RangeChanges", "readChanges", "isClosed", "$_ = false;"));
       default -> List.of(createRewrite());
     };
   }
@@ -393,6 +409,39 @@ enum InjectedBug {
           replaceBody("segment.writer.LatenessPolicy", "getDelayNanos", "return baseNanos;");
       case VERSION_HINT_IGNORED ->
           replaceBody("client.internal.routing.Locator", "recordAnnouncement", "return false;");
+      case UNCOMMITTED_CHANGES_SERVED, CHANGES_SERVED_WITHOUT_BARRIER ->
+          replaceUses(
+              "server.stream.ChangeService", "handleRead", "holdForAllRecords", "$1.onCommit();");
+      case CHANGES_SERVED_BEFORE_PENDING ->
+          replaceBody(
+              "server.stream.ChangeService",
+              "servesChanges",
+              "return $1.isReadable() || $1.getState() == io.rowshard.server.range.Range.State.OPENING;");
+      case CHANGES_SERVED_AFTER_RELEASE ->
+          replaceBody(
+              "server.stream.ChangeService",
+              "servesChanges",
+              "return $1.isReadable() || $1.getState() == io.rowshard.server.range.Range.State.RELEASING;");
+      case NO_TICK_AT_ASSIGNMENT ->
+          replaceUses("coordinator.metadata.Metadata", "buildAssignment", "setTick", "$_ = $0;");
+      case POSITIONS_CHANGED_BY_REPLAY ->
+          prependCode(
+              "storage.RedoRecord",
+              "replayInto",
+              "if (getFormatVersion() == 5) io.rowshard.storage.entry.Bytes.setLong(bytes.getArray(), 9, io.rowshard.storage.entry.Bytes.getLong(bytes.getArray(), 9) + (1L << 27));");
+      case DUPLICATE_PENDING_CHANGE -> NO_PENDING_MARK_CHECK.createRewrite();
+      case WATERMARK_OF_PARTIAL_PAGE ->
+          replaceUses("server.stream.ChangeService$Call", "readSpan", "isComplete", "$_ = true;");
+      case MERGE_TAKES_LOWER_CHANGE_FLOOR ->
+          replaceUses("storage.RangeChanges", "addToManifest", "max", "$_ = $1;");
+      case CHANGE_FILE_NOT_FLUSHED ->
+          replaceBody(
+              "storage.RangeChanges",
+              "flushJournal",
+              "return java.util.concurrent.CompletableFuture.completedFuture(null);");
+      case COPY_POSITION_TOO_LOW ->
+          replaceBody("storage.RangeChanges", "getCurrentPosition", "return getFloorPosition();");
+      case PURGE_KEEPS_CHANGES -> replaceBody("storage.RangeChanges", "startPurge", "{}");
       case NO_FILE_ID_FLOOR ->
           replaceUses(
               "coordinator.metadata.Metadata",

@@ -158,6 +158,7 @@ final class InjectedBugTest {
     Class<?> pending = PendingWriteScenarioTest.class;
     Class<?> merge = RangeMergeScenarioTest.class;
     Class<?> replay = UnflushedReplayScenarioTest.class;
+    Class<?> stream = ChangeStreamScenarioTest.class;
     return switch (bug) {
       case READ_OF_UNCOMMITTED_GROUP ->
           new ScenarioTest(
@@ -174,6 +175,22 @@ final class InjectedBugTest {
               replay, "restartAfterTheLossOfAServerNeedsNoOperator", "the write after the restart");
       case NO_FENCE_WAIT, ONLY_FIRST_LOG_FENCED ->
           new ScenarioTest(pending, "lastLogOfTheChainIsFenced");
+      case CHANGES_SERVED_WITHOUT_BARRIER ->
+          new ScenarioTest(stream, "evictedOwnerThatOnlyTheReaderReachesGivesNoWatermark");
+      case CHANGES_SERVED_AFTER_RELEASE ->
+          new ScenarioTest(stream, "formerOwnerThatMissesItsReleaseServesNoLaterPosition");
+      case DUPLICATE_PENDING_CHANGE ->
+          new ScenarioTest(stream, "pendingDuplicateIsNotDeliveredAndDelaysNoWatermark");
+      case WATERMARK_OF_PARTIAL_PAGE ->
+          new ScenarioTest(stream, "readerThatIsDisconnectedAfterEachPageCatchesUp");
+      case CHANGES_SERVED_BEFORE_PENDING ->
+          new ScenarioTest(stream, "pendingPutIsDeliveredToAReaderThatPollsDuringTheOpen");
+      case MERGE_TAKES_LOWER_CHANGE_FLOOR ->
+          new ScenarioTest(stream, "cursorBehindEitherFloorOfAMergedRangeExpires");
+      case PURGE_KEEPS_CHANGES ->
+          new ScenarioTest(
+              ChangeRetentionScenarioTest.class,
+              "purgeErasesRetainedChangesAfterTheActiveReaderHasThem");
       case FENCED_LSN_NOT_RECORDED ->
           new ScenarioTest(pending, "groupWrittenAfterTheFenceIsNeverAdopted");
       case ONLY_LAST_LOG_FENCED -> new ScenarioTest(pending, "firstLogOfTheChainIsFenced");
@@ -278,6 +295,9 @@ final class InjectedBugTest {
           NEW_IDENTITY_BEFORE_FINALIZATION,
           NEW_METADATA_BEFORE_FINALIZATION ->
           Set.of(Kind.EARLY_FORMAT);
+      case UNCOMMITTED_CHANGES_SERVED, POSITIONS_CHANGED_BY_REPLAY, COPY_POSITION_TOO_LOW ->
+          Set.of(Kind.WRONG_CHANGE);
+      case NO_TICK_AT_ASSIGNMENT, CHANGE_FILE_NOT_FLUSHED -> Set.of(Kind.MISSING_CHANGE);
       case NO_CLUSTER_CHECK -> Set.of(Kind.FOREIGN_CLUSTER);
       case TABLE_CHANGE_NOT_AWAITED -> Set.of(Kind.CHANGE_NOT_ENFORCED);
       case SNAPSHOT_WITHOUT_HOLD -> Set.of(Kind.INCONSISTENT_CUT);
@@ -315,6 +335,12 @@ final class InjectedBugTest {
           NEW_IDENTITY_BEFORE_FINALIZATION,
           NEW_METADATA_BEFORE_FINALIZATION ->
           List.of(CLIENT_CLOSE);
+      case UNCOMMITTED_CHANGES_SERVED -> List.of(CRASH_AFTER_READ);
+      case POSITIONS_CHANGED_BY_REPLAY,
+          NO_TICK_AT_ASSIGNMENT,
+          CHANGE_FILE_NOT_FLUSHED,
+          COPY_POSITION_TOO_LOW ->
+          List.of(SERVER_KILL);
       case NO_CLUSTER_CHECK -> List.of(FOREIGN_CLIENT, FOREIGN_DISK);
       case TABLE_CHANGE_NOT_AWAITED -> List.of(COORDINATORS_UNREACHABLE);
       case MISSING_REPLICA_IS_EVIDENCE -> List.of(MIXED_DISK_FAULTS);
