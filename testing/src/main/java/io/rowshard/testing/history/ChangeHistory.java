@@ -34,7 +34,7 @@ public final class ChangeHistory {
    * The stream must lack the writes saved before the first tick, and have those issued after the
    * second.
    */
-  final long requestTick;
+  long requestTick;
 
   long startTick = Operation.NEVER;
 
@@ -48,16 +48,17 @@ public final class ChangeHistory {
   private long changeCount;
   private long resetCount;
 
-  /**
-   * Call this before the cursor is requested. {@code wallClock} returns the correct time in epoch
-   * milliseconds.
-   */
+  /** {@code wallClock} returns the correct time in epoch milliseconds. */
   public ChangeHistory(
       String table, StartPosition start, HistoryRecorder recorder, LongSupplier wallClock) {
     this.table = table;
     this.start = start;
     this.recorder = recorder;
     this.wallClock = wallClock;
+  }
+
+  /** Records that the cursor is about to be requested. */
+  public synchronized void recordRequest() {
     requestTick = recorder.takeTick();
   }
 

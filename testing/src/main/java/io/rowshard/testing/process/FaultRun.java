@@ -58,7 +58,11 @@ final class FaultRun implements AutoCloseable {
   private final RowshardClient client;
   private final RecordedLoad load;
 
-  FaultRun(TestCluster cluster, Options options, List<RecordedLoad.Profile> profiles) {
+  FaultRun(
+      TestCluster cluster,
+      Options options,
+      List<RecordedLoad.Profile> profiles,
+      boolean checksStreams) {
     long seed = options.seed();
     this.cluster = cluster;
     this.random = new Random(Long.rotateLeft(seed * 0x9E3779B97F4A7C15L, 32));
@@ -77,6 +81,7 @@ final class FaultRun implements AutoCloseable {
             profiles,
             WORKLOAD,
             MIXED_TABLE,
+            checksStreams ? List.of(WORKLOAD.tables().get(0), MIXED_TABLE) : List.of(),
             seed,
             CLIENT_COUNT,
             options.requestsPerSecond());
@@ -96,7 +101,12 @@ final class FaultRun implements AutoCloseable {
                 scenario.isIdle() ? Limits.REPLICA_COUNT : SERVER_COUNT,
                 scenario.getRouting(),
                 options.resolveSettings());
-        FaultRun run = new FaultRun(cluster, options, RecordedLoad.MIXED_TIMEOUTS)) {
+        FaultRun run =
+            new FaultRun(
+                cluster,
+                options,
+                RecordedLoad.MIXED_TIMEOUTS,
+                /* checksStreams= */ !scenario.isIdle())) {
       return run.execute(scenario::injectFaults, scenario.isIdle());
     }
   }

@@ -42,6 +42,11 @@ final class HistoryCommand implements Callable<Integer> {
   @Option(names = "--ranges", description = "Ranges per table.")
   private int rangeCount = 30;
 
+  @Option(
+      names = "--streams",
+      description = "Also enables, consumes and checks the tables' change streams.")
+  private boolean checksStreams;
+
   @Override
   public Integer call() {
     CheckCommand.checkPositive("--rate", requestsPerSecond);
@@ -62,6 +67,7 @@ final class HistoryCommand implements Callable<Integer> {
             RecordedLoad.MIXED_TIMEOUTS,
             config,
             mixedTable,
+            checksStreams ? tables : List.of(),
             seed,
             clientCount,
             requestsPerSecond)) {

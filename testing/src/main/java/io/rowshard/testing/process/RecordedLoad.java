@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a workload on several clients, each with a thread of its own, and records the history.
@@ -61,6 +62,10 @@ final class RecordedLoad implements AutoCloseable {
   private final List<Profile> profiles;
   private final Workload workload;
   private final MixedRowLoad mixedRows;
+
+  /** Null without streams, so that this class also links against releases that lack them. */
+  private final @Nullable StreamLoad streams;
+
   private final HistoryRecorder recorder = new HistoryRecorder(System::nanoTime);
   private final List<LoadClient> clients = new ArrayList<>();
   private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
@@ -69,13 +74,15 @@ final class RecordedLoad implements AutoCloseable {
 
   /**
    * Starts {@code clientCount} lasting clients that, with the restarted one, share {@code
-   * requestsPerSecond}. The {@link MixedRowLoad} on {@code mixedTable} is additional.
+   * requestsPerSecond}. The {@link MixedRowLoad} on {@code mixedTable} is additional. The change
+   * streams of {@code streamedTables} are checked too.
    */
   RecordedLoad(
       Supplier<ClientConfig.Builder> configFactory,
       List<Profile> profiles,
       WorkloadConfig workloadConfig,
       String mixedTable,
+      List<String> streamedTables,
       long seed,
       int clientCount,
       int requestsPerSecond) {
@@ -84,6 +91,10 @@ final class RecordedLoad implements AutoCloseable {
     workload = new Workload(workloadConfig, seed);
     mixedRows = new MixedRowLoad(mixedTable, seed, recorder);
 
+    streams =
+        streamedTables.isEmpty()
+            ? null
+            : new StreamLoad(configFactory.get().build(), streamedTables, recorder, seed);
     double clientRate = (double) requestsPerSecond / (clientCount + 1);
     for (int i = 0; i < clientCount; i++) {
       LoadClient client = connectClient(i);
@@ -126,6 +137,9 @@ final class RecordedLoad implements AutoCloseable {
     tasks.forEach(CompletableFuture::join);
     clients.forEach(LoadClient::waitUntilWritesResolve);
     clients.get(0).readAllRows();
+    if (streams != null) {
+      streams.verifyStreams(workload.getConfig());
+    }
     return recorder.checkHistory();
   }
 
@@ -134,6 +148,9 @@ final class RecordedLoad implements AutoCloseable {
     running = false;
     executor.shutdown();
     clients.forEach(LoadClient::close);
+    if (streams != null) {
+      streams.close();
+    }
   }
 
   /** Records when this process does not run, as in a garbage collection or without a free core. */

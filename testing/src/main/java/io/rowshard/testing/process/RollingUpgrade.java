@@ -64,7 +64,9 @@ public final class RollingUpgrade {
                     created.setEnvironment(node, environment);
                   }
                 });
-        FaultRun run = new FaultRun(cluster, options, RecordedLoad.DEFAULT_TIMEOUTS)) {
+        FaultRun run =
+            new FaultRun(
+                cluster, options, RecordedLoad.DEFAULT_TIMEOUTS, /* checksStreams= */ false)) {
       RollingUpgrade upgrade = new RollingUpgrade(run, oldLauncher, newLauncher, environment);
       Statistics statistics =
           run.execute(unused -> upgrade.runSteps(), /* isIdle= */ false).statistics();

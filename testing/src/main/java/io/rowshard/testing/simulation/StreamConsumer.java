@@ -156,6 +156,7 @@ final class StreamConsumer {
   private void createCursor(ClientCore current) {
     if (!isCreating) {
       isCreating = true;
+      history.recordRequest();
       context.observeCall(
           current.getStreams().createCursor(table, start),
           cursor -> {

@@ -157,7 +157,10 @@ class ChangeRetentionScenarioTest {
             Lists.transform(
                 Manifests.listRunFiles(scenario.getRange().getManifest()), FileInfo::getFileId)));
     acceptLoss();
-    scenario.save(createPut("after the loss"));
+    simulation.await(
+        scenario
+            .addClient("later-client", Scenario.DELIVERY_TIMEOUT)
+            .write(createPut("after the loss")));
 
     DataLossException loss = (DataLossException) reader.awaitFailure();
     assertThat(reader.awaitFailure().getCode()).isEqualTo(ErrorCode.DATA_LOST);

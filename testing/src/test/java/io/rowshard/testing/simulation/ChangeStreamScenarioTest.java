@@ -11,12 +11,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.rowshard.client.Change;
+import io.rowshard.client.ClientConfig;
 import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Put;
 import io.rowshard.client.StartPosition;
 import io.rowshard.client.WriteResult;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.client.internal.stream.AsyncStreams;
 import io.rowshard.client.internal.stream.Cursors;
 import io.rowshard.client.internal.stream.FetchedBatch;
@@ -245,7 +248,13 @@ class ChangeStreamScenarioTest {
                 : Verdict.DELIVER);
     var unused = scenario.startMove(scenario.findOtherServer());
     scenario.awaitOwnerOtherThan(owner);
-    simulation.await(scenario.observer.write(createPut("at the new owner")));
+    ClientCore writer =
+        SimulatedCluster.createClient(
+            simulation.addMachine("writer").startProcess(),
+            List.of(scenario.getOwner()),
+            ClientConfig.builder().linger(Duration.ZERO),
+            ClientTuning.defaults());
+    simulation.await(writer.write(createPut("at the new owner")));
     simulation.runFor(Duration.ofMillis(1_500));
     reader.pollOnce(Duration.ofMillis(100));
     scenario.network.setFrameFilter(null);

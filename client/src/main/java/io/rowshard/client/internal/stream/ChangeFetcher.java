@@ -70,6 +70,10 @@ final class ChangeFetcher {
     Source(Address address) {
       this.address = address;
     }
+
+    boolean isLate() {
+      return isWaiting && context.getNowNanos() - sendNanos > context.tuning().lateNanos();
+    }
   }
 
   private final ClientContext context;
@@ -172,7 +176,7 @@ final class ChangeFetcher {
     List<SpanProgress> allSpans = spans.listSpans();
     long watermarkMillis = Long.MAX_VALUE;
     long lowestPosition = Long.MAX_VALUE;
-    String delayReason = mapFailure;
+    String delayReason = mapFailure != null ? mapFailure : describeLateSource();
     for (SpanProgress span : allSpans) {
       watermarkMillis = Math.min(watermarkMillis, span.watermarkMillis);
       lowestPosition = Math.min(lowestPosition, span.minPosition);
@@ -189,6 +193,14 @@ final class ChangeFetcher {
     pages = new ArrayList<>();
     bufferedBytes = 0;
     return batch;
+  }
+
+  private @Nullable String describeLateSource() {
+    return sources.values().stream()
+        .filter(Source::isLate)
+        .map(source -> "server=" + source.address + " has not answered")
+        .findAny()
+        .orElse(null);
   }
 
   private void sendRequests() {
@@ -214,7 +226,7 @@ final class ChangeFetcher {
     List<Source> dueSources = new ArrayList<>();
     for (Address owner : owners) {
       Source source = sources.computeIfAbsent(owner, Source::new);
-      if (source.isWaiting && nowNanos - source.sendNanos > context.tuning().lateNanos()) {
+      if (source.isLate()) {
         cluster.locator().watchLateServer(owner, source.sendNanos);
       } else if (!source.isWaiting && nowNanos >= source.dueNanos) {
         dueSources.add(source);
