@@ -24,7 +24,7 @@ class SlowServerTest {
   private static final int SLOW_COUNT = 30;
 
   @ParameterizedTest
-  @CsvSource({"2000, true, 1.5, 1", "200, true, 5.5, 0", "200, false, 3.5, 1"})
+  @CsvSource({"2000, true, 1.5, 1", "200, true, 5.5, 0", "200, false, 4, 1"})
   void slowServerLosesItsRanges(
       int delayMillis, boolean releasesRanges, double seconds, int expectedEvictionCount) {
     ControlPlane cluster = new ControlPlane(6, 60);
@@ -121,16 +121,20 @@ class SlowServerTest {
           return drawDelayMillis(random) + (overload > 0 ? (int) (150 + 1000 * overload) : 0);
         };
 
-    for (int round = 0; round < 55; round++) {
-      runWithDelays(cluster, 2, delays);
+    int seconds = 200;
+    for (int second = 0; second < seconds; second++) {
+      runWithDelays(cluster, 1, delays);
       assertThat(cluster.servers.stream().map(server -> server.getRanges().size()))
           .as("the load that the budget permits")
           .allMatch(count -> count <= FLEET_RANGE_COUNT * 5 / 4);
     }
-    int moveCount = cluster.getCount("moves");
-    runWithDelays(cluster, 20, delays);
 
-    assertThat(cluster.getCount("moves") - moveCount).isLessThan(FLEET_SIZE / 10);
+    assertThat(cluster.servers)
+        .filteredOn(server -> server.health.getMaxWriteLatencyMillis() > 150)
+        .hasSizeLessThan(FLEET_SIZE / 10);
+    assertThat((double) cluster.getCount("moves") / seconds)
+        .as("moves per second")
+        .isLessThan(0.003 * FLEET_SIZE * FLEET_RANGE_COUNT);
     assertThat(cluster.getCount("evictions")).isZero();
   }
 

@@ -18,13 +18,19 @@ public record Capacity(double share, double delayScore, boolean isShedding, doub
 
   private static final double SLOW_SCORE = 0.5;
 
-  /** The time with a high delay in which the share falls from 1 to 0. */
-  private static final double FALL_TIMEOUTS = 1.5;
+  /** The share falls from 1 to 0 in this time, divided by the delay's ratio to its limit. */
+  private static final double FALL_TIMEOUTS = 3;
 
-  /** Accounts for {@code elapsedTimeouts} with a high delay. */
-  Capacity addHighDelay(double elapsedTimeouts, boolean isSevere, boolean mayShed) {
+  private static final double MAX_DELAY_RATIO = 3;
+
+  /**
+   * Accounts for {@code elapsedTimeouts} with a delay of {@code delayRatio} times its limit. A
+   * ratio of 0 keeps the share.
+   */
+  Capacity addHighDelay(double elapsedTimeouts, double delayRatio, boolean isSevere) {
     double score = delayScore + elapsedTimeouts;
-    double lostShare = mayShed ? Math.max(0, score - 1) / FALL_TIMEOUTS : 0;
+    double lostShare =
+        Math.max(0, score - 1) * Math.min(delayRatio, MAX_DELAY_RATIO) / FALL_TIMEOUTS;
     return new Capacity(
         Math.max(0, share - lostShare),
         Math.min(1, score),

@@ -1,7 +1,7 @@
 package io.rowshard.coordinator.health;
 
 /** The {@link HealthPolicy}'s decision to close a server's log and spread its ranges. */
-record Eviction(int serverId, String rack, Cause cause, long timeNanos) {
+record Eviction(int serverId, Location location, Cause cause, long timeNanos) {
   /** Decides which part of the {@link FaultBudget} an eviction needs. */
   enum Severity {
     /** The server has stopped, and a probe has confirmed that. */
@@ -23,7 +23,7 @@ record Eviction(int serverId, String rack, Cause cause, long timeNanos) {
     UNUSABLE_RACK(Severity.BLOCKING),
     /** Its delay is far above the other servers'. */
     SEVERE_DELAY(Severity.SLOW),
-    /** It is slow, and has not released a range in time. */
+    /** It is slow, and releases its ranges too slowly. */
     SHED_TIMEOUT(Severity.SLOW);
 
     final Severity severity;

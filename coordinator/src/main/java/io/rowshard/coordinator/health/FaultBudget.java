@@ -9,9 +9,8 @@ import static io.rowshard.coordinator.health.ServerHealth.Condition.SILENT;
 import static io.rowshard.coordinator.health.ServerHealth.Condition.STALLED;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.primitives.Doubles;
 import io.rowshard.coordinator.health.Eviction.Severity;
 import java.util.List;
 import java.util.Set;
@@ -22,14 +21,14 @@ import org.jspecify.annotations.Nullable;
  * The load that may be displaced at one time: that of a quarter of the servers, and at least two.
  * Beyond it, the cause is probably shared, and the other servers would become slow too.
  *
- * <p>A failing rack is one fault, however many servers it has lost so far. No other server depends
+ * <p>A machine is one fault, and so is a failing rack, however many servers it has lost so far. No other server depends
  * on a decommissioned one, so it counts neither as a fault nor in the cluster's size.
  */
 final class FaultBudget {
   /** Planned moves leave the rest of the budget to the servers that are worse. */
   private static final double SHEDDING_SHARE = 0.75;
 
-  /** One round of evictions that no probe has confirmed takes at most this share. */
+  /** One round of evictions that no probe has confirmed takes at most this share of the machines. */
   private static final double ROUND_SHARE = 0.25;
 
   private final List<Member> members;
@@ -38,7 +37,12 @@ final class FaultBudget {
   /** Those of the recent evictions whose server has not returned. */
   private final List<Eviction> absences;
 
-  private final int maxFaultCount;
+  private final long maxServerCount;
+  private final long maxMachineCount;
+
+  /** The machines on which a server is silent, although its process has not ended. */
+  private final Set<String> silentMachines;
+
   private final @Nullable String failingRack;
 
   /**
@@ -53,7 +57,13 @@ final class FaultBudget {
     absences =
         recentEvictions.stream().filter(each -> !memberIds.contains(each.serverId())).toList();
     int serverCount = members.size() + absences.size();
-    maxFaultCount = Math.max(2, (serverCount + 3) / 4);
+    maxServerCount = computeMaxFaultCount(serverCount);
+    maxMachineCount = computeMaxFaultCount(listLocations(members).distinct().count());
+    silentMachines =
+        members.stream()
+            .filter(member -> member.observed.liveness() == Liveness.FAILED)
+            .map(member -> member.observed.machine())
+            .collect(toSet());
     String rack = findRackOfMostFailures();
     // Otherwise the rack may just be the last to return from an outage.
     long uninterruptedCount =
@@ -65,59 +75,79 @@ final class FaultBudget {
     failingRack = 2 * uninterruptedCount >= serverCount ? rack : null;
   }
 
-  /** Returns the rack with at least two of the absent servers, and over half of them, or null. */
+  private static long computeMaxFaultCount(long count) {
+    return Math.max(2, (count + 3) / 4);
+  }
+
+  /** Returns the rack with at least two of the absent machines, and over half of them, or null. */
   private @Nullable String findRackOfMostFailures() {
-    List<String> failedRacks = listRacks(selectMembers(members, MISSING, IN_OUTAGE)).toList();
-    Multiset<String> racks = LinkedHashMultiset.create(failedRacks);
-    selectMembers(members, SILENT).forEach(member -> racks.add(member.observed.rack()));
-    return failedRacks.stream()
+    Multiset<String> racks = HashMultiset.create();
+    listLocations(selectMembers(members, SILENT, MISSING, IN_OUTAGE))
+        .distinct()
+        .forEach(location -> racks.add(location.rack()));
+    return listLocations(selectMembers(members, MISSING, IN_OUTAGE))
+        .map(Location::rack)
         .filter(rack -> !rack.isEmpty())
         .filter(rack -> racks.count(rack) >= 2 && 2 * racks.count(rack) > racks.size())
         .findFirst()
         .orElse(null);
   }
 
-  /** Returns the rack of each affected server, and of each that is evicted and still absent. */
-  private Stream<String> listRacks(List<Member> affected) {
+  /** Returns the location of each of {@code servers}, and of each evicted one that is absent. */
+  private Stream<Location> listLocations(List<Member> servers) {
     return Stream.concat(
-        affected.stream().map(member -> member.observed.rack()),
-        absences.stream().map(Eviction::rack));
+        servers.stream().map(member -> member.observed.getLocation()),
+        absences.stream().map(Eviction::location));
   }
 
   boolean isInFailingRack(Member member) {
     return member.observed.rack().equals(failingRack);
   }
 
+  /** Returns whether the server may be the next to fail of its machine or rack. */
+  boolean isNearFailure(Member member) {
+    return isInFailingRack(member) || silentMachines.contains(member.observed.machine());
+  }
+
   /** Returns whether the faults of {@code affected} exceed what recent failures have left. */
   boolean isExceededBy(List<Member> affected) {
     List<Member> inService = excludeDecommissioned(affected);
-    return !inService.isEmpty() && countFaults(inService) > maxFaultCount;
+    return !inService.isEmpty()
+        && countFaults(listLocations(inService)) > maxServerCount
+        && countFaults(listLocations(inService).distinct()) > maxMachineCount;
   }
 
-  private long countFaults(List<Member> affected) {
-    return listRacks(affected).filter(rack -> !rack.equals(failingRack)).count()
+  private long countFaults(Stream<Location> locations) {
+    return locations.filter(location -> !location.rack().equals(failingRack)).count()
         + (failingRack == null ? 0 : 1);
   }
 
   /** Returns whether slow servers may lose further capacity by planned moves. */
   boolean allowsShedding() {
-    return computeLostCapacity() < SHEDDING_SHARE * maxFaultCount;
+    return computeLostCapacity() < SHEDDING_SHARE * (double) maxServerCount;
   }
 
-  /** Returns how many servers that send heartbeats may be evicted in one round. */
-  long getMaxEvictionCount(Severity severity) {
+  /** Returns the first {@code candidates}, which send heartbeats, that one round may evict. */
+  List<Member> limitEvictions(List<Member> candidates, Severity severity) {
     // A stall can follow its ranges to each next owner, so an eviction counts after the return too.
-    double usedCount =
+    long usedCount =
         severity == Severity.SLOW
-            ? computeLostCapacity()
+            ? (long) computeLostCapacity()
             : recentEvictions.stream().filter(each -> each.cause().severity == severity).count();
-    return (long)
-        Math.ceil(
-            Doubles.constrainToRange(maxFaultCount - usedCount, 0, ROUND_SHARE * maxFaultCount));
+    Set<String> machines =
+        candidates.stream()
+            .map(member -> member.observed.machine())
+            .distinct()
+            .limit((long) Math.ceil(ROUND_SHARE * (double) maxMachineCount))
+            .collect(toSet());
+    return candidates.stream()
+        .filter(member -> machines.contains(member.observed.machine()))
+        .limit(Math.max(0, maxServerCount - usedCount))
+        .toList();
   }
 
   private double computeLostCapacity() {
-    return countFaults(List.of())
+    return (double) countFaults(listLocations(List.of()))
         + members.stream().mapToDouble(member -> 1 - member.health.capacity().share()).sum();
   }
 }

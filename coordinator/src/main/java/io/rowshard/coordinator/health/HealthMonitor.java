@@ -65,7 +65,7 @@ public final class HealthMonitor {
         metadata.getServers().stream()
             .filter(server -> server.log != null && !server.registration.getUnwitnessed())
             .toList();
-    Map<Server, Long> moveAgesNanos = assigner.measureOldestMoves();
+    Map<Server, Long> moveStallsNanos = assigner.measureMoveStalls();
     HealthPolicy.Decision decision =
         HealthPolicy.evaluateServers(
             config.applySettings(metadata.getSettings()),
@@ -76,7 +76,7 @@ public final class HealthMonitor {
                         observeServer(
                             server,
                             failedOwners.contains(server),
-                            moveAgesNanos.getOrDefault(server, 0L)))
+                            moveStallsNanos.getOrDefault(server, 0L)))
                 .toList(),
             loop.getMonotonicNanos());
     state = decision.state();
@@ -93,7 +93,7 @@ public final class HealthMonitor {
     return nowNanos - log.unconfirmedSinceNanos.orElse(nowNanos);
   }
 
-  private Observation observeServer(Server server, boolean failedOpen, long oldestMoveNanos) {
+  private Observation observeServer(Server server, boolean failedOpen, long moveStallNanos) {
     ServerContact contact = server.contact;
     return new Observation(
         server.id,
@@ -110,7 +110,7 @@ public final class HealthMonitor {
         contact.peakDelayMillis,
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),
-        oldestMoveNanos,
+        moveStallNanos,
         server.isLeaving(),
         server.info.getState() == ServerInfo.State.DECOMMISSIONED,
         failedOpen,

@@ -94,7 +94,7 @@ final class HealthPolicy {
     HealthPolicy policy = new HealthPolicy(config, previous, observations, nowNanos);
     boolean mayShed = config.evictionEnabled() && policy.budget.allowsShedding();
     for (Member member : policy.members) {
-      member.health = member.health.withFailingRack(policy.budget.isInFailingRack(member));
+      member.health = member.health.withNearFailure(policy.budget.isNearFailure(member));
       policy.updateCapacity(member, nowNanos - previous.timeNanos(), mayShed);
     }
     if (policy.isOutageExtentKnown()) {
@@ -119,7 +119,7 @@ final class HealthPolicy {
         new Symptom(
             Cause.LOG_STALL,
             member -> member.observed.rangeCount() > 0 ? measureStallNanos(member) : 0,
-            Math.max(stallTimeoutNanos, MILLISECONDS.toNanos(delayLimits.severeMillis()))),
+            Math.max(stallTimeoutNanos, MILLISECONDS.toNanos(delayLimits.stallMillis()))),
         new Symptom(
             Cause.UNCONFIRMED_TABLE_CHANGE,
             member -> member.observed.unconfirmedNanos(),
@@ -136,9 +136,9 @@ final class HealthPolicy {
             Cause.SHED_TIMEOUT,
             member ->
                 member.health.capacity().isShedding() && !isSingleStall(member)
-                    ? member.observed.oldestMoveNanos()
+                    ? member.observed.moveStallNanos()
                     : 0,
-            slowTimeoutNanos / 2));
+            slowTimeoutNanos * 3 / 4));
   }
 
   private void updateCondition(Member member) {
@@ -173,13 +173,13 @@ final class HealthPolicy {
     double elapsedTimeouts = (double) elapsedNanos / config.slowTimeoutNanos();
     Capacity next;
     if (member.observed.liveness().isAtLeast(Liveness.UNREACHABLE) || isSingleStall(member)) {
-      next = previous.addHighDelay(0, /* isSevere= */ false, mayShed);
+      next = previous.addHighDelay(/* elapsedTimeouts= */ 0, /* delayRatio= */ 0, /* isSevere= */ false);
     } else if (delayLimits.isDelayHigh(member.observed)) {
       next =
           previous.addHighDelay(
               elapsedTimeouts / (isRecovering(member) ? RECOVERING_FACTOR : 1),
-              member.observed.delayMillis() > delayLimits.severeMillis(),
-              mayShed && !member.observed.leaving());
+              mayShed && !member.observed.leaving() ? (double) member.observed.delayMillis() / delayLimits.highMillis() : 0,
+              member.observed.delayMillis() > delayLimits.severeMillis());
     } else {
       next = previous.addNormalDelay(elapsedTimeouts);
       if (!previous.isSlow() && previous.share() < 1 && nowNanos >= quarantine.endNanos()) {
@@ -314,10 +314,14 @@ final class HealthPolicy {
         affected.stream().filter(member -> member.observed.rangeCount() > 0).toList();
     if (!budget.isExceededBy(owners) && canRecoverRanges(others)) {
       boolean mayLackHolders = budget.isExceededBy(affected);
-      timedOut.stream()
-          .filter(
-              member -> !mayLackHolders || member.observed.canRangesOpenElsewhere().getAsBoolean())
-          .limit(budget.getMaxEvictionCount(symptom.cause().severity))
+      List<Member> candidates =
+          timedOut.stream()
+              .filter(
+                  member ->
+                      !mayLackHolders || member.observed.canRangesOpenElsewhere().getAsBoolean())
+              .toList();
+      budget
+          .limitEvictions(candidates, symptom.cause().severity)
           .forEach(member -> evictServer(member, symptom.cause()));
     }
   }
@@ -351,7 +355,7 @@ final class HealthPolicy {
 
   private void evictServer(Member member, Cause cause) {
     Eviction eviction =
-        new Eviction(member.observed.serverId(), member.observed.rack(), cause, nowNanos);
+        new Eviction(member.observed.serverId(), member.observed.getLocation(), cause, nowNanos);
     evictions.add(eviction);
     if (!member.observed.decommissioned()) {
       recentEvictions.add(eviction);

@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
  * @param blockedByOtherRacks whether its log lacks a working server in any other rack
  * @param diskFaulty whether its own disk hangs or fails
  * @param delayMillis its highest recent delay of a write, a timer, a sync or a heartbeat
- * @param oldestMoveNanos for how long it has been asked to release a range, or 0
+ * @param moveStallNanos for how long its requested moves have made too little progress, or 0
  * @param leaving whether an operator has asked it to give up its ranges
  * @param decommissioned whether it has given up all its ranges and replicas
  * @param failedOpen whether another server has just opened a range that this one could not open
@@ -38,10 +38,14 @@ record Observation(
     int delayMillis,
     double rowsPerSecond,
     int rangeCount,
-    long oldestMoveNanos,
+    long moveStallNanos,
     boolean leaving,
     boolean decommissioned,
     boolean failedOpen,
     boolean readsFailing,
     BooleanSupplier canRangesOpenElsewhere,
-    long unconfirmedNanos) {}
+    long unconfirmedNanos) {
+  Location getLocation() {
+    return new Location(machine, rack);
+  }
+}

@@ -3,14 +3,14 @@ package io.rowshard.coordinator.health;
 /**
  * The {@link HealthPolicy}'s verdict on one server.
  *
- * @param isRackFailing whether other servers of its rack have just failed, so that it may be next
+ * @param isNearFailure whether other servers of its machine or rack have just failed, so that it may be next
  */
 public record ServerHealth(
     Condition condition,
     long sinceNanos,
     Capacity capacity,
     Quarantine quarantine,
-    boolean isRackFailing) {
+    boolean isNearFailure) {
   public static final ServerHealth INITIAL =
       new ServerHealth(Condition.SERVING, 0, Capacity.FULL, Quarantine.NONE, false);
 
@@ -32,7 +32,7 @@ public record ServerHealth(
   /** Returns whether the server should receive ranges. */
   public boolean isEligible(long nowNanos) {
     return condition != Condition.STALLED
-        && !isRackFailing
+        && !isNearFailure
         && !capacity.isSlow()
         && nowNanos >= getQuarantineIfRegistered(nowNanos).endNanos();
   }
@@ -54,18 +54,18 @@ public record ServerHealth(
     return next == condition
         ? this
         : new ServerHealth(
-            next, nowNanos, capacity, getQuarantineIfRegistered(nowNanos), isRackFailing);
+            next, nowNanos, capacity, getQuarantineIfRegistered(nowNanos), isNearFailure);
   }
 
   ServerHealth withCapacity(Capacity next) {
-    return new ServerHealth(condition, sinceNanos, next, quarantine, isRackFailing);
+    return new ServerHealth(condition, sinceNanos, next, quarantine, isNearFailure);
   }
 
   ServerHealth withQuarantine(Quarantine next) {
-    return new ServerHealth(condition, sinceNanos, capacity, next, isRackFailing);
+    return new ServerHealth(condition, sinceNanos, capacity, next, isNearFailure);
   }
 
-  ServerHealth withFailingRack(boolean next) {
+  ServerHealth withNearFailure(boolean next) {
     return new ServerHealth(condition, sinceNanos, capacity, quarantine, next);
   }
 }

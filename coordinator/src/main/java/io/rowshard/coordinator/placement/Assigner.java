@@ -3,6 +3,7 @@ package io.rowshard.coordinator.placement;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.CoordinatorMetrics;
 import io.rowshard.coordinator.health.Quartiles;
@@ -43,6 +44,7 @@ public final class Assigner {
   /** Differences below this delay reflect the commit delays that clients permit, and not load. */
   private static final double NORMAL_DELAY_MILLIS = 30;
 
+  private static final int QUEUED_MOVE_FACTOR = 3;
   private static final long MOVE_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
   static final Comparator<Server> BY_RANGE_COUNT =
@@ -237,6 +239,7 @@ public final class Assigner {
       boolean skipOwner = candidates.get(0) == range.getOwner().server && candidates.size() > 1;
       target = candidates.get(skipOwner ? 1 : 0);
     }
+    range.getOwner().server.lastReleaseNanos = loop.getMonotonicNanos();
     assignRange(range, record, target);
     metrics.moves.increment();
   }
@@ -326,16 +329,24 @@ public final class Assigner {
     move.target().incomingMoveCount += delta;
   }
 
-  /** Returns the age of the oldest unfinished move from each server that has one. */
-  public Map<Server, Long> measureOldestMoves() {
+  /**
+   * Returns for how long each server with unfinished moves has released no range. A move that waits
+   * behind others counts with a part of its age, so that slow progress has a limit too.
+   */
+  public Map<Server, Long> measureMoveStalls() {
     long nowNanos = loop.getMonotonicNanos();
-    Map<Server, Long> agesNanos = new HashMap<>();
+    Map<Server, Long> stallsNanos = new HashMap<>();
     for (Range range : movingRanges) {
       if (range.request instanceof Range.Move move) {
-        agesNanos.merge(range.getOwner().server, nowNanos - move.startNanos(), Math::max);
+        Server owner = range.getOwner().server;
+        long ageNanos = nowNanos - move.startNanos();
+        long stallNanos =
+            Longs.constrainToRange(
+                nowNanos - owner.lastReleaseNanos, ageNanos / QUEUED_MOVE_FACTOR, ageNanos);
+        stallsNanos.merge(owner, stallNanos, Math::max);
       }
     }
-    return agesNanos;
+    return stallsNanos;
   }
 
   /** Cancels the moves whose target is gone, or whose owner has been unable to flush for long. */

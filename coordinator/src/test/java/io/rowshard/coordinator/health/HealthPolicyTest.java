@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Runs the policy alone for 60 s. An event is {@code SECONDS SYMPTOM SERVERS}, and lasts until the
  * same server's next one. Each server starts with 20 ranges. A size of {@code 12/3} means 12
- * servers in 3 racks of consecutive IDs, and {@code 4+2+2} gives each rack's size. {@code
+ * servers in 3 racks of consecutive IDs, and {@code 4+2+2} gives each rack's size. {@code by 4} puts four servers on each machine. {@code
  * DECOMMISSIONED} in place of a symptom holds for the whole run. Servers without a symptom recover
  * each evicted server's ranges. {@code SHED} is the start of a fall in capacity, {@code KEEP_N} its
  * end at N percent, and {@code FULL} the return to 100.
@@ -94,7 +94,7 @@ final class HealthPolicyTest {
           briefly late server             |  6 | 5 LATE 0, 6.75 NONE 0             | none
           slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_50 0, 32.4 FULL 0
           late again after its return     |  6 | 2 LATE 0, 5.5 NONE 0, 30 LATE 0, 32.75 NONE 0 | 4.0 SHED 0, 9.4 KEEP_50 0, 29.4 FULL 0, 32.0 SHED 0, 36.6 KEEP_75 0
-          slow server releases nothing    |  6 | 5 STUCK 0                         | 7.0 SHED 0, 8.0 SHED_TIMEOUT 0
+          slow server releases nothing    |  6 | 5 STUCK 0                         | 7.0 SHED 0, 8.5 SHED_TIMEOUT 0
           all servers slow                |  6 | 5 SLOW 0-5                        | none
           all servers late                |  6 | 5 LATE 0-5                        | none
           shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_67 0, 28.5 FULL 0
@@ -118,6 +118,14 @@ final class HealthPolicyTest {
           two racks in succession         | 12/3 | 5 DEAD 0-3, 7 DEAD 4-7          | 5.0 CRASH 0 1 2 3, 17.0 CRASH 4 5 6 7
           coordinator keeps only its rack | 12/3 | 5 PAUSED 4-11, 14 NONE 4-11     | none
           coordinator loses all racks     | 12/3 | 5 PARTITIONED 0-11, 40 NONE 0-11 | none
+          machine of four is cut off      | 16 by 4 | 5 PAUSED 0-3                 | 5.6 SILENCE 0 1 2 3
+          machine and one other server    | 16 by 4 | 5 DEAD 0-4                   | 5.0 CRASH 0 1 2 3 4
+          one server on each machine      | 16 by 4 | 5 DEAD 3-4, 5 DEAD 11-12     | 5.0 CRASH 3 4 11 12
+          three machines of eight         | 32 by 4 | 5 DEAD 0-11                  | 15.0 CRASH 0 1 2 3 4 5 6 7 8 9 10 11
+          two machines of four            | 16 by 4 | 5 DEAD 0-7                   | none
+          machine stalls                  | 16 by 4 | 5 STALLED 0-3                | 6.5 LOG_STALL 0 1 2 3
+          machine is slow                 | 16 by 4 | 5 SLOW 0-3                   | 5.9 SEVERE_DELAY 0 1 2 3
+          machine and a server of its rack | 24/3 by 4 | 5 DEAD 0-3, 6 PAUSED 4    | 5.0 CRASH 0 1 2 3, 6.6 SILENCE 4
           two racks cannot use each other |  8/2 | 5 BLOCKED 0-7, 6 NONE 0-3       | 5.0 UNUSABLE_RACK 4 5 6 7
           half of a rack is blocked       |  8/2 | 5 BLOCKED 0-1, 6 NONE 0-1       | none
           one blocked, other rack stalled | 4+1 | 5 BLOCKED 0, 5 STALLED 1, 5 HUNG 4, 12 NONE 0-1 | 6.5 UNUSABLE_RACK 4
@@ -139,10 +147,12 @@ final class HealthPolicyTest {
           """)
   void policyTakesExactlyTheExpectedActions(
       String name, String size, String events, String expectedActions) {
-    List<String> racks = parseRacks(size);
+    List<String> sizeParts = Splitter.on(" by ").splitToList(size);
+    List<String> racks = parseRacks(sizeParts.get(0));
+    int serversPerMachine = sizeParts.size() == 1 ? 1 : Integer.parseInt(sizeParts.get(1));
     List<ScriptedServer> servers =
         IntStream.range(0, racks.size())
-            .mapToObj(id -> new ScriptedServer(id, racks.get(id), events))
+            .mapToObj(id -> new ScriptedServer(id, "machine-" + id / serversPerMachine, racks.get(id), events))
             .toList();
     Map<String, List<String>> actionLog = new LinkedHashMap<>();
     HealthPolicy.State state = HealthPolicy.State.INITIAL;
@@ -206,6 +216,7 @@ final class HealthPolicyTest {
   /** Produces what the {@link FailureDetector} would report of a server's symptoms. */
   private static final class ScriptedServer {
     private final int id;
+    private final String machine;
     private final String rack;
     private final Map<Integer, Symptom> symptomsByMillis = new LinkedHashMap<>();
     private Symptom symptom = Symptom.NONE;
@@ -219,7 +230,8 @@ final class HealthPolicyTest {
     private boolean evicted;
     private boolean decommissioned;
 
-    ScriptedServer(int id, String rack, String events) {
+    ScriptedServer(int id, String machine, String rack, String events) {
+      this.machine = machine;
       this.id = id;
       this.rack = rack;
       for (String event : Splitter.on(", ").split(events)) {
@@ -267,7 +279,7 @@ final class HealthPolicyTest {
       }
       return new Observation(
           id,
-          "machine-" + id,
+          machine,
           rack,
           liveness,
           MILLISECONDS.toNanos(sendsHeartbeats ? nowMillis : Math.max(0, sinceMillis - 1)),
