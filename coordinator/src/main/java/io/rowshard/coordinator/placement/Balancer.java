@@ -152,8 +152,9 @@ public final class Balancer {
     return server.contact.isEstablished() && !server.isDiskLate();
   }
 
+  /** A server that was evicted for its delay still runs, and is about to register again. */
   private static boolean mayReceiveRanges(Server server) {
-    return server.log != null && !server.isLeaving() && !server.info.getDiskFull();
+    return (server.log != null || server.health.capacity().isSlow()) && !server.isLeaving() && !server.info.getDiskFull();
   }
 
   /**
