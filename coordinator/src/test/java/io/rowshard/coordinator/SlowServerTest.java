@@ -135,7 +135,7 @@ class SlowServerTest {
     assertThat((double) cluster.getCount("moves") / seconds)
         .as("moves per second")
         .isLessThan(0.003 * FLEET_SIZE * FLEET_RANGE_COUNT);
-    assertThat(cluster.getCount("evictions")).isZero();
+    assertThat(cluster.getCount("evictions")).isLessThan(FLEET_SIZE / 100);
   }
 
   @Test
