@@ -21,14 +21,17 @@ import org.jspecify.annotations.Nullable;
  * The load that may be displaced at one time: that of a quarter of the servers, and at least two.
  * Beyond it, the cause is probably shared, and the other servers would become slow too.
  *
- * <p>A machine is one fault, and so is a failing rack, however many servers it has lost so far. No other server depends
- * on a decommissioned one, so it counts neither as a fault nor in the cluster's size.
+ * <p>A machine is one fault, and so is a failing rack, however many servers it has lost so far. No
+ * other server depends on a decommissioned one, so it counts neither as a fault nor in the
+ * cluster's size.
  */
 final class FaultBudget {
   /** Planned moves leave the rest of the budget to the servers that are worse. */
   private static final double SHEDDING_SHARE = 0.75;
 
-  /** One round of evictions that no probe has confirmed takes at most this share of the machines. */
+  /**
+   * One round of evictions that no probe has confirmed takes at most this share of the machines.
+   */
   private static final double ROUND_SHARE = 0.25;
 
   private final List<Member> members;

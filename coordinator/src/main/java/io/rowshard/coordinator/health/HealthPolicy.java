@@ -173,12 +173,16 @@ final class HealthPolicy {
     double elapsedTimeouts = (double) elapsedNanos / config.slowTimeoutNanos();
     Capacity next;
     if (member.observed.liveness().isAtLeast(Liveness.UNREACHABLE) || isSingleStall(member)) {
-      next = previous.addHighDelay(/* elapsedTimeouts= */ 0, /* delayRatio= */ 0, /* isSevere= */ false);
+      next =
+          previous.addHighDelay(
+              /* elapsedTimeouts= */ 0, /* delayRatio= */ 0, /* isSevere= */ false);
     } else if (delayLimits.isDelayHigh(member.observed)) {
       next =
           previous.addHighDelay(
               elapsedTimeouts / (isRecovering(member) ? RECOVERING_FACTOR : 1),
-              mayShed && !member.observed.leaving() ? (double) member.observed.delayMillis() / delayLimits.highMillis() : 0,
+              mayShed && !member.observed.leaving()
+                  ? (double) member.observed.delayMillis() / delayLimits.highMillis()
+                  : 0,
               member.observed.delayMillis() > delayLimits.severeMillis());
     } else {
       next = previous.addNormalDelay(elapsedTimeouts);

@@ -3,7 +3,8 @@ package io.rowshard.coordinator.health;
 /**
  * The {@link HealthPolicy}'s verdict on one server.
  *
- * @param isNearFailure whether other servers of its machine or rack have just failed, so that it may be next
+ * @param isNearFailure whether other servers of its machine or rack have just failed, so that it
+ *     may be next
  */
 public record ServerHealth(
     Condition condition,

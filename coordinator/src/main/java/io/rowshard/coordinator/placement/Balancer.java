@@ -154,7 +154,9 @@ public final class Balancer {
 
   /** A server that was evicted for its delay still runs, and is about to register again. */
   private static boolean mayReceiveRanges(Server server) {
-    return (server.log != null || server.health.capacity().isSlow()) && !server.isLeaving() && !server.info.getDiskFull();
+    return (server.log != null || server.health.capacity().isSlow())
+        && !server.isLeaving()
+        && !server.info.getDiskFull();
   }
 
   /**

@@ -21,10 +21,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Runs the policy alone for 60 s. An event is {@code SECONDS SYMPTOM SERVERS}, and lasts until the
  * same server's next one. Each server starts with 20 ranges. A size of {@code 12/3} means 12
- * servers in 3 racks of consecutive IDs, and {@code 4+2+2} gives each rack's size. {@code by 4} puts four servers on each machine. {@code
- * DECOMMISSIONED} in place of a symptom holds for the whole run. Servers without a symptom recover
- * each evicted server's ranges. {@code SHED} is the start of a fall in capacity, {@code KEEP_N} its
- * end at N percent, and {@code FULL} the return to 100.
+ * servers in 3 racks of consecutive IDs, and {@code 4+2+2} gives each rack's size. {@code by 4}
+ * puts four servers on each machine. {@code DECOMMISSIONED} in place of a symptom holds for the
+ * whole run. Servers without a symptom recover each evicted server's ranges. {@code SHED} is the
+ * start of a fall in capacity, {@code KEEP_N} its end at N percent, and {@code FULL} the return to
+ * 100.
  */
 final class HealthPolicyTest {
   private static final CoordinatorConfig CONFIG =
@@ -152,7 +153,10 @@ final class HealthPolicyTest {
     int serversPerMachine = sizeParts.size() == 1 ? 1 : Integer.parseInt(sizeParts.get(1));
     List<ScriptedServer> servers =
         IntStream.range(0, racks.size())
-            .mapToObj(id -> new ScriptedServer(id, "machine-" + id / serversPerMachine, racks.get(id), events))
+            .mapToObj(
+                id ->
+                    new ScriptedServer(
+                        id, "machine-" + id / serversPerMachine, racks.get(id), events))
             .toList();
     Map<String, List<String>> actionLog = new LinkedHashMap<>();
     HealthPolicy.State state = HealthPolicy.State.INITIAL;

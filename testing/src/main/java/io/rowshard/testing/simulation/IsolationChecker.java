@@ -13,7 +13,9 @@ import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,8 @@ final class IsolationChecker {
   /** The range of each row key before the fault. The client may learn late of a move. */
   private final List<RangeRecord> initialRanges;
 
+  private final Map<String, RangeRecord> initialRangesByHost = new HashMap<>();
+
   /** Creates the table. Runs the simulation. */
   IsolationChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -57,6 +61,8 @@ final class IsolationChecker {
     simulation.await(client.getAdmin().createTable(TABLE, rowKeys));
     initialRanges =
         rowKeys.stream().map(key -> cluster.getMetadata().getRange(TABLE, key)).toList();
+    initialRanges.forEach(
+        range -> initialRangesByHost.put(cluster.getMetadata().findOwnerHost(range), range));
     startWrites(/* isIncrement= */ true).forEach(simulation::await);
   }
 
@@ -70,12 +76,18 @@ final class IsolationChecker {
       simulation.runFor(ROUND_INTERVAL);
     }
     CommittedMetadata metadata = cluster.getMetadata();
+    List<Node> fullServers =
+        IntStream.range(0, faultyServers.size())
+            .filter(index -> faultNames.get(index).equals(LastingFault.FULL_DISK.name()))
+            .mapToObj(faultyServers::get)
+            .toList();
+    // An evicted server has no space either until it registers again, which it may have done since.
+    List<Node> unusableServers =
+        faultyServers.stream()
+            .filter(server -> fullServers.contains(server) || wasEvicted(server))
+            .toList();
     boolean isClusterFull =
-        metadata.isOneRackLeftWithout(
-            IntStream.range(0, faultyServers.size())
-                .filter(index -> faultNames.get(index).equals(LastingFault.FULL_DISK.name()))
-                .mapToObj(faultyServers::get)
-                .toList());
+        metadata.isOneRackLeftWithout(fullServers.isEmpty() ? fullServers : unusableServers);
     Duration highestLatency = Duration.ZERO;
     for (Outcome outcome : writes.stream().map(simulation::await).toList()) {
       RangeRecord range = metadata.getRange(TABLE, rowKeys.get(outcome.rowIndex));
@@ -108,6 +120,12 @@ final class IsolationChecker {
       cluster.getCounts().increment("check.isolation.missed_target");
     }
     return highestLatency;
+  }
+
+  /** Returns whether the log with which {@code server} owned an initial range has been closed. */
+  private boolean wasEvicted(Node server) {
+    RangeRecord range = initialRangesByHost.get(server.getMachine().getHost());
+    return range != null && cluster.getMetadata().findOwnerHost(range) == null;
   }
 
   private List<CompletableFuture<Outcome>> startWrites(boolean isIncrement) {
