@@ -18,28 +18,10 @@ import org.jspecify.annotations.Nullable;
  * Passes may run on any thread, one at a time.
  */
 public final class SegmentScan {
-  private static final class PageBuilder {
-    final ReadSegmentRequest request;
-    final ByteBuf records;
-    long lastLsn;
-
-    PageBuilder(ReadSegmentRequest request, ByteBuf records) {
-      this.records = records;
-      this.request = request;
-      this.lastLsn = request.getFirstLsn() - 1;
-    }
-
-    boolean acceptsGroup(long lsn) {
-      return lsn == lastLsn + 1
-          && lsn <= request.getLastLsn()
-          && records.readableBytes() < ReplayPage.TARGET_BYTES;
-    }
-  }
-
   /** A page's filter for one range. {@code next} belongs to another request for that range. */
-  private record Target(PageBuilder page, RecordFilter filter, @Nullable Target next) {}
+  private record Target(ReplayPageBuilder page, RecordFilter filter, @Nullable Target next) {}
 
-  private final List<PageBuilder> pages = new ArrayList<>();
+  private final List<ReplayPageBuilder> pages = new ArrayList<>();
   private final Long2ObjectMap<Target> targetsByRangeId = new Long2ObjectOpenHashMap<>();
   private final ByteBufAllocator allocator;
 
@@ -50,23 +32,21 @@ public final class SegmentScan {
   /** Returns the first page of each request, whose groups {@code content} must hold. */
   public List<ByteBuf> encodePages(SegmentContent content, List<ReadSegmentRequest> requests)
       throws IOException {
-    pages.clear();
-    targetsByRangeId.clear();
     requests.forEach(this::addRequest);
     try {
       for (long lsn = Math.max(1, content.getFirstLsn()); lsn <= content.getLastLsn(); lsn++) {
         addGroup(lsn, content.getGroup(lsn));
       }
-      return pages.stream()
-          .map(page -> ReplayPage.encode(page.lastLsn, page.records, page.request.getRemote()))
-          .toList();
+      return pages.stream().map(ReplayPageBuilder::buildPage).toList();
     } finally {
-      pages.forEach(page -> page.records.release());
+      pages.forEach(ReplayPageBuilder::releaseBuffer);
+      pages.clear();
+      targetsByRangeId.clear();
     }
   }
 
   private void addRequest(ReadSegmentRequest request) {
-    PageBuilder page = new PageBuilder(request, allocator.ioBuffer());
+    ReplayPageBuilder page = new ReplayPageBuilder(request, allocator);
     pages.add(page);
     for (RecordFilter filter : request.getFiltersList()) {
       long rangeId = filter.getRangeId();
@@ -76,11 +56,8 @@ public final class SegmentScan {
 
   private void addGroup(long lsn, GroupPayload group) throws IOException {
     boolean isNeeded = false;
-    for (PageBuilder page : pages) {
-      if (page.acceptsGroup(lsn)) {
-        page.lastLsn = lsn;
-        isNeeded = true;
-      }
+    for (ReplayPageBuilder page : pages) {
+      isNeeded |= page.tryAddGroup(lsn);
     }
     if (!isNeeded) {
       return;
@@ -93,11 +70,10 @@ public final class SegmentScan {
         records,
         (rangeId, offset, length) -> {
           for (Target each = targetsByRangeId.get(rangeId); each != null; each = each.next) {
-            if (each.page.lastLsn == lsn
-                && lsn >= each.page.request.getFirstLsn()
+            if (each.page.isAtGroup(lsn)
                 && lsn > each.filter.getFlushedLsn()
                 && each.filter.getEpoch() == LogRecords.getEpoch(records, offset)) {
-              each.page.records.writeBytes(records, offset, length);
+              each.page.addRecord(records, offset, length);
             }
           }
         });

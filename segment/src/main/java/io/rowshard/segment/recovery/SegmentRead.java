@@ -134,6 +134,7 @@ final class SegmentRead {
             .setLastLsn(segment.lastLsn())
             .addAllFilters(filters.get())
             .setRemote(!peers.isLocal(holder.getServerId()))
+            .setAcceptsParts(true)
             .build();
     peers.call(
         holder.getServerId(),

@@ -145,27 +145,28 @@ class FormatTest {
 
   @Property(seed = "1")
   void decodesADamagedPageToWholeRecordsOrRejectsIt(
-      @ForAll @IntRange(max = 35) int offset,
+      @ForAll boolean acceptsParts,
+      @ForAll @IntRange(max = 43) int offset,
       @ForAll byte mask,
-      @ForAll @IntRange(max = 36) int length)
+      @ForAll @IntRange(max = 44) int length)
       throws IOException {
     ReadSegmentRequest request =
         ReadSegmentRequest.newBuilder()
             .setFirstLsn(5)
             .setLastLsn(8)
             .addFilters(RecordFilter.newBuilder().setRangeId(7).setEpoch(3).setFlushedLsn(7))
+            .setAcceptsParts(acceptsParts)
             .build();
     byte[] page =
         ByteBufUtil.getBytes(
             new SegmentScan(UnpooledByteBufAllocator.DEFAULT)
                 .encodePages(parseLog(loadFixture(LOG), LOG), List.of(request))
                 .get(0));
-    page[offset] ^= mask;
+    page[offset % page.length] ^= mask;
+    ByteBuf damaged = Unpooled.wrappedBuffer(page, 0, Math.min(length, page.length));
     List<ReplayPage> pages = new ArrayList<>();
 
-    Throwable failure =
-        catchThrowable(
-            () -> pages.add(ReplayPage.decode(Unpooled.wrappedBuffer(page, 0, length), 5, 8)));
+    Throwable failure = catchThrowable(() -> pages.add(ReplayPage.decode(damaged, 5, 8)));
 
     if (failure != null) {
       assertThat(failure).isInstanceOf(IOException.class);

@@ -13,7 +13,10 @@ public final class MemoryPool {
     this.limitBytes = limitBytes;
   }
 
-  /** Sets the limit to {@code lentBytes} below its initial value. The use may then exceed it. */
+  /**
+   * Sets the limit to {@code lentBytes} below its initial value, or above it if that is negative.
+   * The use may then exceed it.
+   */
   public void setLentBytes(long lentBytes) {
     limitBytes = capacityBytes - lentBytes;
   }
@@ -58,6 +61,11 @@ public final class MemoryPool {
   public void resize(long oldBytes, long newBytes) {
     release(oldBytes);
     reserve(newBytes);
+  }
+
+  /** Returns the limit without any loan. */
+  public long getCapacityBytes() {
+    return capacityBytes;
   }
 
   public long getLimitBytes() {

@@ -81,6 +81,7 @@ final class RangeOpenerTest {
   private boolean queuesOpens;
   private boolean isRunDamaged;
   private CompletableFuture<Long> fence = CompletableFuture.completedFuture(1L);
+  private CompletableFuture<Void> fenceCommit = CompletableFuture.completedFuture(null);
   private int fenceCount;
   private int logOpenCount;
   private final List<Long> prefixLsns = new ArrayList<>();
@@ -107,13 +108,13 @@ final class RangeOpenerTest {
               range -> hasPendingRecords,
               logId -> maxEndLsn),
           (range, log, tail, replayedBytes, onCommitted) -> tailCommits.add(onCommitted),
-          this::openStore,
+          new StorePrefetcher(loop, sessionPool, this::openStore),
           recoveredRanges::add,
           metrics);
 
-  private CompletableFuture<Long> fenceLog(LogInfo unused) {
+  private CompletableFuture<RangeOpener.Fence> fenceLog(LogInfo unused) {
     fenceCount++;
-    return fence;
+    return fence.thenApply(lsn -> new RangeOpener.Fence(lsn, fenceCommit));
   }
 
   private CompletableFuture<RangeStore> openStore(Range range) {
@@ -246,6 +247,55 @@ final class RangeOpenerTest {
 
     assertThat(tailCommits).isEmpty();
     assertThat(store.flushCount).isOne();
+  }
+
+  @Test
+  void readOverlapsTheCommitOfTheFenceButPendingRecordsAwaitIt() {
+    fenceCommit = new CompletableFuture<>();
+
+    Range range = recoverRanges(1).get(0);
+    assertThat(reads).hasSize(1);
+    assertThat(range.isFenced()).isFalse();
+
+    fenceCommit.complete(null);
+    runTasks();
+    assertThat(range.isFenced()).isTrue();
+  }
+
+  @Test
+  void storeOpensOnceAndDuringTheReadIfSessionMemoryIsSpare() {
+    store.replay.complete(null);
+    store.flush.complete(null);
+    Range small = recoverRangeWithCheckpoint(1, sessionPool.getLimitBytes() / 4);
+    Range excess = recoverRangeWithCheckpoint(2, 1);
+    assertThat(openedRanges).containsExactly(small);
+
+    completeRead();
+    completeRead();
+
+    assertThat(openedRanges).containsExactly(small, excess);
+    assertThat(recoveredRanges).containsExactly(small, excess);
+  }
+
+  @Test
+  void failedReadClosesThePrefetchedStore() {
+    recoverRangeWithCheckpoint(1, 1_000);
+    assertThat(sessionPool.getUsedBytes()).isEqualTo(1_000);
+
+    reads.remove().result.completeExceptionally(new IOException("no replica can be read"));
+    runTasks();
+
+    assertThat(store.isClosed).isTrue();
+    assertThat(sessionPool.getUsedBytes()).isZero();
+  }
+
+  private Range recoverRangeWithCheckpoint(long rangeId, long sessionBytes) {
+    RangeRecord.Builder record = createRange(rangeId).getRecord().toBuilder();
+    record.getManifestBuilder().setSessionBytes(sessionBytes);
+    Range range = new Range(record.build(), new ClusterMap());
+    opener.recover(List.of(range), List.of(LogInfo.newBuilder().setLogId(9).build()), RECORD_BYTES);
+    runTasks();
+    return range;
   }
 
   private void runTasks() {

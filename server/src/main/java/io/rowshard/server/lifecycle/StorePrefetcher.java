@@ -1,0 +1,99 @@
+package io.rowshard.server.lifecycle;
+
+import io.rowshard.runtime.EventLoop;
+import io.rowshard.server.admission.MemoryPool;
+import io.rowshard.server.range.Range;
+import io.rowshard.storage.RangeStore;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens the stores of recovering ranges, which reads their session checkpoints, while their logs
+ * are being read. It takes only session memory that is spare, and nothing waits for it, so it can
+ * cause no deadlock.
+ */
+final class StorePrefetcher {
+  /** Prefetched checkpoints may fill the session pool up to one part in this many. */
+  private static final int MEMORY_DIVISOR = 4;
+
+  private static final int MAX_CONCURRENT_OPENS = 16;
+
+  private final EventLoop loop;
+  private final MemoryPool sessionPool;
+  private final Function<Range, CompletableFuture<RangeStore>> storeOpener;
+  private final PrioritySemaphore<Range> permits;
+
+  /** The opens that have started, and that no recovery has taken. Not iterated. */
+  private final Map<Range, CompletableFuture<RangeStore>> opens = new HashMap<>();
+
+  StorePrefetcher(
+      EventLoop loop,
+      MemoryPool sessionPool,
+      Function<Range, CompletableFuture<RangeStore>> storeOpener) {
+    this.loop = loop;
+    this.sessionPool = sessionPool;
+    this.storeOpener = storeOpener;
+    permits =
+        new PrioritySemaphore<>(loop, MAX_CONCURRENT_OPENS, Comparator.comparing(Range::getId));
+  }
+
+  /** Queues the open of a range whose manifest states the size of its checkpoint. */
+  void requestOpen(Range range) {
+    if (getCheckpointBytes(range) > 0) {
+      permits.acquirePermit(range, () -> startOpen(range));
+    }
+  }
+
+  private void startOpen(Range range) {
+    long byteCount = getCheckpointBytes(range);
+    if (sessionPool.getUsedBytes() + byteCount > sessionPool.getLimitBytes() / MEMORY_DIVISOR) {
+      permits.remove(range);
+      return;
+    }
+    sessionPool.reserve(byteCount);
+    CompletableFuture<RangeStore> open = storeOpener.apply(range);
+    opens.put(range, open);
+    loop.observe(open, store -> permits.remove(range), failure -> permits.remove(range));
+  }
+
+  /** Returns the prefetched open or starts one. The caller has reserved the checkpoint's memory. */
+  CompletableFuture<RangeStore> takeStore(Range range) {
+    CompletableFuture<RangeStore> open = removeOpen(range);
+    if (open == null) {
+      return storeOpener.apply(range);
+    }
+    sessionPool.release(getCheckpointBytes(range));
+    return open;
+  }
+
+  /** Cancels the open of {@code range} or closes its store, unless that has been taken. */
+  void discardStore(Range range) {
+    CompletableFuture<RangeStore> open = removeOpen(range);
+    if (open != null) {
+      long byteCount = getCheckpointBytes(range);
+      loop.observe(
+          open,
+          store -> {
+            store.close();
+            sessionPool.release(byteCount);
+          },
+          failure -> sessionPool.release(byteCount));
+    }
+  }
+
+  /** A running open keeps its permit, so holders that do not respond get no further reads. */
+  private @Nullable CompletableFuture<RangeStore> removeOpen(Range range) {
+    if (permits.getWaiters().contains(range)) {
+      permits.remove(range);
+    }
+    return opens.remove(range);
+  }
+
+  private static long getCheckpointBytes(Range range) {
+    return range.getRecord().getManifest().getSessionBytes();
+  }
+}
