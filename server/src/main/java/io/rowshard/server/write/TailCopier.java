@@ -1,6 +1,5 @@
 package io.rowshard.server.write;
 
-import com.google.common.collect.Iterables;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.cluster.LogChain;
 import io.rowshard.protocol.proto.LogInfo;
@@ -41,7 +40,7 @@ public final class TailCopier {
       List<ByteBuf> tail,
       long replayedBytes,
       Runnable onCommitted) {
-    LogChain.Entry entry = Iterables.getOnlyElement(LogChain.listEarlierEntries(range.getRecord()));
+    LogChain.Entry entry = LogChain.listEarlierEntries(range.getRecord()).get(0);
     if (range.getEpoch() > entry.epoch() + 1) {
       groups.appendGroup(); // It may hold the abandoned copy of an epoch in between.
     }
