@@ -5,7 +5,7 @@ import sys
 import time
 
 import pytest
-from processes import Gateway
+from processes import Gateway, wait_until
 
 import rowshard
 
@@ -139,3 +139,13 @@ rowshard.Client("{gateway.address}").create_writer().put("{table}", "row", {{"co
 """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
     assert client.get(table, "row") is not None
+
+
+def test_closing_a_writer_ends_its_stream_normally(
+    gateway: Gateway, client: rowshard.Client, table: str
+) -> None:
+    metric = 'rowshard_gateway_calls_total{method="Write",status="OK"}'
+    earlier_count = gateway.fetch_metric(metric)
+    with client.create_writer() as writer:
+        writer.delete(table, "row")
+    wait_until(lambda: gateway.fetch_metric(metric) > earlier_count)

@@ -199,3 +199,7 @@ def test_node_example_bills_once_when_it_is_run_twice(
         command = ["node", str(ROOT_DIRECTORY / "examples/node/billing.mjs"), gateway.address]
         assert "cents=5050" in subprocess.check_output(command, text=True, timeout=60)
     assert [row.get_counter("cents") for row in client.scan("billing")] == [5050]
+
+
+def test_other_commands_run_without_the_gateways_jars() -> None:
+    assert "Serves the gRPC API" in subprocess.check_output([LAUNCHER, "--help"], text=True)

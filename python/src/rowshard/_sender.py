@@ -11,6 +11,7 @@ from rowshard._write_buffer import WriteBuffer
 from rowshard.gateway.v1 import gateway_pb2
 
 _TIMER_INTERVAL = 0.05
+_CLOSE_TIMEOUT = 1.0
 
 
 class Sender:
@@ -22,17 +23,25 @@ class Sender:
         self._stopped = threading.Event()
         self._call: grpc.Call | None = None
         self._failure_count = 0
-        for loop in (self._run_streams, self._run_timers):
-            threading.Thread(
-                target=self._run_loop, args=[loop], name="rowshard-writer", daemon=True
-            ).start()
+        self._stream_thread = self._start_thread(self._run_streams)
+        self._start_thread(self._run_timers)
 
     def stop_threads(self, cause: RowshardError) -> None:
         self._stopped.set()
         self._buffer.stop_buffer(cause)
+        # The gateway would count a cancelled stream as a failed call.
+        if threading.current_thread() is not self._stream_thread:
+            self._stream_thread.join(_CLOSE_TIMEOUT)
         call = self._call
         if call is not None:
             call.cancel()
+
+    def _start_thread(self, loop: Callable[[], None]) -> threading.Thread:
+        thread = threading.Thread(
+            target=self._run_loop, args=[loop], name="rowshard-writer", daemon=True
+        )
+        thread.start()
+        return thread
 
     def _run_loop(self, loop: Callable[[], None]) -> None:
         try:

@@ -79,9 +79,9 @@ class _RowState:
     __slots__ = ("active_count", "commutes", "waiting")
 
     def __init__(self, commutes: bool) -> None:
-        self.active_count = 0
+        self.active_count = 1
         self.commutes = commutes
-        self.waiting: deque[PendingWrite] | None = None
+        self.waiting: deque[PendingWrite] = deque()
 
 
 class WriteBuffer:
@@ -100,7 +100,8 @@ class WriteBuffer:
         self._has_outcomes = threading.Condition(self._lock)
         self._has_work = threading.Condition(self._lock)
         self._used_bytes = 0
-        self._rows: dict[tuple[str, bytes], _RowState] = {}
+        # Most rows have one unfinished write, which then stands for their state.
+        self._rows: dict[tuple[str, bytes], PendingWrite | _RowState] = {}
         # In the order of the calls, and so of the flushes that cover them.
         self._unfinished: dict[int, PendingWrite] = {}
         # In the order of their deadlines.
@@ -127,15 +128,14 @@ class WriteBuffer:
                 raise RowshardError("CLIENT_CLOSED", "the writer is closed")
             self._used_bytes += len(write._encoding) + _WRITE_OVERHEAD_BYTES
             self._unfinished[write._id] = write
-            row = self._rows.get(write._row)
-            if row is None:
-                row = self._rows[write._row] = _RowState(write._commutes)
-            elif row.waiting or not (row.commutes and write._commutes):
-                if row.waiting is None:
-                    row.waiting = deque()
-                row.waiting.append(write)
+            row = self._rows.setdefault(write._row, write)
+            if row is write:
+                self._activate_write(write)
                 return
-            self._activate_write(write, row)
+            if isinstance(row, PendingWrite):
+                row = self._rows[write._row] = _RowState(row._commutes)
+            row.waiting.append(write)
+            self._activate_waiting(row)
 
     def wait_for_outcomes(self, predicate: Callable[[], bool]) -> None:
         self._check_process()
@@ -250,9 +250,16 @@ class WriteBuffer:
         if self._process_id != os.getpid():
             raise RowshardError("CLIENT_CLOSED", "a writer cannot be used after a fork")
 
-    def _activate_write(self, write: PendingWrite, row: _RowState) -> None:
-        row.active_count += 1
-        row.commutes = write._commutes
+    def _activate_waiting(self, row: _RowState) -> None:
+        while row.waiting and (
+            row.active_count == 0 or (row.commutes and row.waiting[0]._commutes)
+        ):
+            write = row.waiting.popleft()
+            row.active_count += 1
+            row.commutes = write._commutes
+            self._activate_write(write)
+
+    def _activate_write(self, write: PendingWrite) -> None:
         write._deadline = time.monotonic() + self._timeout
         if not self._sendable or not self._active:
             self._has_work.notify_all()
@@ -290,9 +297,9 @@ class WriteBuffer:
         """Also fails the row's waiting writes, which an attempt of `write` could overwrite."""
         write._is_indeterminate |= self._in_flight.pop(write._id, None) is not None
         failure = self._record_failure(write, code, message)
-        waiting = self._rows[write._row].waiting
-        while waiting:
-            later = waiting.popleft()
+        row = self._rows[write._row]
+        while isinstance(row, _RowState) and row.waiting:
+            later = row.waiting.popleft()
             reason = f"an earlier write to the row has failed: {message}"
             self._finish_write(later, self._record_failure(later, code, reason))
         self._finish_active(write, failure)
@@ -311,18 +318,16 @@ class WriteBuffer:
     ) -> None:
         self._finish_write(write, outcome)
         del self._active[write._id]
-        row = self._rows[write._row]
+        row = self._rows.pop(write._row)
+        if isinstance(row, PendingWrite):
+            return
         row.active_count -= 1
+        if row.active_count == 0 and row.waiting:
+            self._activate_waiting(row)
+            # The gateway's linger would otherwise delay each write of a busy row.
+            self._is_flush_due = True
         if row.active_count > 0:
-            return
-        if not row.waiting:
-            del self._rows[write._row]
-            return
-        self._activate_write(row.waiting.popleft(), row)
-        while row.commutes and row.waiting and row.waiting[0]._commutes:
-            self._activate_write(row.waiting.popleft(), row)
-        # The gateway's linger would otherwise delay each write of a busy row.
-        self._is_flush_due = True
+            self._rows[write._row] = row
 
     def _finish_write(self, write: PendingWrite, outcome: gateway_pb2.Outcome | WriteError) -> None:
         self._used_bytes -= len(write._encoding) + _WRITE_OVERHEAD_BYTES

@@ -68,8 +68,8 @@ class Writer:
         add_cell = put.cells.add
         for column, value in cells.items():
             cell = add_cell()
-            cell.column = encode_data(column)
-            cell.value = encode_data(value)
+            cell.column = column if type(column) is bytes else encode_data(column)
+            cell.value = value if type(value) is bytes else encode_data(value)
         if timestamp_millis is not None:
             put.timestamp_millis = timestamp_millis
         return self._add_write(

@@ -33,6 +33,9 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
   /** Keeps a response below the 4 MiB that gRPC clients accept by default. */
   private static final int TARGET_RESPONSE_BYTES = 256 << 10;
 
+  /** The objects of one pending mutation, here and in the client. */
+  private static final int PENDING_OVERHEAD_BYTES = 256;
+
   /** Tells a caller that the stream is accepted, before it has sent a mutation. */
   private static final Metadata.Key<String> RELEASE_HEADER =
       Metadata.Key.of("rowshard-release", Metadata.ASCII_STRING_MARSHALLER);
@@ -72,13 +75,13 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
       }
       WriteRequest message = request.message();
       Mutations.checkFieldsKnown(message);
-      // Each mutation holds its share of the reservation, so a stalled one retains no other's.
-      double expansion = (double) unassignedBytes / (message.getSerializedSize() + 1);
       for (Mutation mutation : message.getMutationsList()) {
         if (!tryAddPending()) {
           break;
         }
-        int shareBytes = (int) (expansion * mutation.getSerializedSize());
+        // A stalled mutation retains only its own copy in the client, not its whole request.
+        int shareBytes =
+            Math.min(unassignedBytes, mutation.getSerializedSize() + PENDING_OVERHEAD_BYTES);
         writeMutation(mutation, shareBytes, request.releaser());
         unassignedBytes -= shareBytes;
       }

@@ -47,7 +47,9 @@ final class DocumentLinksTest {
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
-            return directory.endsWith("target") || directory.endsWith(".git")
+            return directory.endsWith("target")
+                    || directory.endsWith(".git")
+                    || directory.endsWith("node_modules")
                 ? FileVisitResult.SKIP_SUBTREE
                 : FileVisitResult.CONTINUE;
           }
