@@ -20,7 +20,8 @@ final class StorePrefetcher {
   /** Prefetched checkpoints may fill the session pool up to one part in this many. */
   private static final int MEMORY_DIVISOR = 4;
 
-  private static final int MAX_CONCURRENT_OPENS = 16;
+  /** An open mostly waits for busy event loops, and transfers little. */
+  private static final int MAX_CONCURRENT_OPENS = 64;
 
   private final EventLoop loop;
   private final MemoryPool sessionPool;

@@ -159,8 +159,9 @@ public final class RangeLogPosition {
   }
 
   public void onManifestCommit(RangeManifest manifest) {
-    // A replayed memtable may have no record that a flushed LSN could pass.
-    if (isReplayUncovered && !manifest.hasUnflushedReplay()) {
+    // A replayed memtable may have no record that a flushed LSN could pass. The release of an
+    // unopened range has no manifest, and follows no flush.
+    if (isReplayUncovered && unflushedReplay == null && !manifest.hasUnflushedReplay()) {
       isReplayUncovered = false;
       coverOldestMemtable();
     }
