@@ -35,6 +35,7 @@
     <module>testing</module>
     <module>hbase</module>
     <module>ycsb</module>
+    <module>kafka</module>
     <module>distribution</module>
   </modules>
 

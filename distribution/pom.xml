@@ -28,6 +28,11 @@
       <artifactId>rowshard-hbase</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.rowshard</groupId>
+      <artifactId>rowshard-kafka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

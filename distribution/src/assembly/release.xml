@@ -56,6 +56,10 @@
         <include>*-javadoc.jar</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>../kafka/target/lib</directory>
+      <outputDirectory>kafka</outputDirectory>
+    </fileSet>
   </fileSets>
   <files>
     <file>

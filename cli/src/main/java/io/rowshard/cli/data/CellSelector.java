@@ -1,11 +1,10 @@
 package io.rowshard.cli.data;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.RowKeys;
 import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags that select the cells of each row. The server evaluates them. */
@@ -35,24 +34,10 @@ final class CellSelector {
       description = "The exclusive end of those columns.")
   private String end = "";
 
-  @Option(
-      names = "--since",
-      paramLabel = "TIME",
-      converter = TimestampConverter.class,
-      description =
-          "The earliest timestamp of a cell: 2027-01-08T12:00:00Z, or epoch milliseconds.")
-  private long startMillis = Long.MIN_VALUE;
-
-  @Option(
-      names = "--until",
-      paramLabel = "TIME",
-      converter = TimestampConverter.class,
-      description = "The exclusive end of the timestamps.")
-  private long endMillis = Long.MAX_VALUE;
+  @Mixin private TimeInterval times = new TimeInterval();
 
   ReadOptions createOptions(ByteEncoding encoding) {
-    checkArgument(startMillis <= endMillis, "--since must not be after --until");
-    ReadOptions options = ReadOptions.DEFAULT.withTimeRange(startMillis, endMillis);
+    ReadOptions options = times.createOptions();
     if (!columns.isEmpty()) {
       options =
           options.withColumns(

@@ -4,20 +4,24 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterators;
+import io.rowshard.cli.data.KeyInterval.Bounds;
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
-import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,6 +30,8 @@ import picocli.CommandLine.Option;
 @Command(name = "export", description = "Writes rows to a CSV or JSON Lines file.")
 public final class ExportCommand extends FileCommand {
   @Mixin private KeyInterval interval = new KeyInterval();
+  @Mixin private TimeInterval times = new TimeInterval();
+  @Mixin private ExportPart part = new ExportPart();
 
   @Option(
       names = "--columns",
@@ -80,16 +86,27 @@ public final class ExportCommand extends FileCommand {
   private long exportRows(FileOptions.Format format, Writer writer) throws IOException {
     RowEncoder encoder = new RowEncoder(options.keyColumn, keys.getEncoding(), cells);
     Set<String> unseenColumns = new LinkedHashSet<>(parseSelection().keySet());
+    ReadOptions readOptions = createReadOptions();
+    checkArgument(
+        !part.isPartial() || interval.getRowLimit() == Long.MAX_VALUE, "--part excludes --limit");
+    List<Bounds> selection = part.selectIntervals(interval.parseBounds(keys), keys.getEncoding());
     try (RowshardClient client = clientOptions.connect(DEFAULT_TIMEOUT)) {
+      List<Bounds> intervals = splitAtRanges(client, selection);
+      Function<Progress, IntervalScanner> scannerFactory =
+          progress ->
+              new IntervalScanner(
+                  intervals,
+                  bounds -> client.scan(table, bounds.start(), bounds.end(), readOptions),
+                  finishedCount -> progress.setFinishedRanges(finishedCount, intervals.size()));
       RecordWriter records =
           format == FileOptions.Format.CSV
-              ? startCsv(client, encoder, writer)
+              ? startCsv(scannerFactory, encoder, writer)
               : new JsonRecordWriter(writer, isPlain);
       Progress progress = new Progress(output.getErrorWriter(), "exported", "rows");
-      try (RowScanner scanner = interval.openScanner(client, table, keys, createReadOptions())) {
+      try (IntervalScanner scanner = scannerFactory.apply(progress)) {
         records.writeExport(
             Iterators.transform(
-                scanner.iterator(),
+                selectRows(scanner),
                 row -> {
                   FileRecord record = encoder.encodeRow(row);
                   record.fields().keySet().forEach(unseenColumns::remove);
@@ -118,17 +135,33 @@ public final class ExportCommand extends FileCommand {
 
   private ReadOptions createReadOptions() {
     List<byte[]> columns = List.copyOf(parseSelection().values());
-    return columns.isEmpty() ? ReadOptions.DEFAULT : ReadOptions.DEFAULT.withColumns(columns);
+    ReadOptions readOptions = times.createOptions().withRowLimit(interval.getRowLimit());
+    return columns.isEmpty() ? readOptions : readOptions.withColumns(columns);
+  }
+
+  /** Returns the units of the progress bar. A row limit applies to one scan, so it needs one. */
+  private List<Bounds> splitAtRanges(RowshardClient client, List<Bounds> selection) {
+    if (interval.getRowLimit() != Long.MAX_VALUE) {
+      return selection;
+    }
+    NavigableSet<byte[]> startKeys = new TreeSet<>(Arrays::compareUnsigned);
+    client.admin().listRanges(table).forEach(range -> startKeys.add(range.startKey()));
+    return selection.stream().flatMap(bounds -> bounds.splitAt(startKeys).stream()).toList();
+  }
+
+  private Iterator<Row> selectRows(IntervalScanner scanner) {
+    return Iterators.filter(scanner, row -> part.containsRow(row.getKey()));
   }
 
   /** Writes the header, after the scan that determines it. */
-  private RecordWriter startCsv(RowshardClient client, RowEncoder encoder, Writer writer)
+  private RecordWriter startCsv(
+      Function<Progress, IntervalScanner> scannerFactory, RowEncoder encoder, Writer writer)
       throws IOException {
     CsvRecordWriter records =
         new CsvRecordWriter(writer, options, parseSelection().keySet(), isPlain);
     Progress progress = new Progress(output.getErrorWriter(), "collected the columns of", "rows");
-    try (RowScanner scanner = interval.openScanner(client, table, keys, createReadOptions())) {
-      Iterator<Row> rows = scanner.iterator();
+    try (IntervalScanner scanner = scannerFactory.apply(progress)) {
+      Iterator<Row> rows = selectRows(scanner);
       while (records.needsInspection() && rows.hasNext()) {
         records.inspectRecord(encoder.encodeRow(rows.next()));
         progress.incrementCount();

@@ -1,0 +1,46 @@
+# The Kafka Connect sink
+
+A consumer of 34 lines billed exactly through crashes, but it had no mapping, no dead-letter queue, and no order after a failed write. One event that was 25 hours old stopped it at every restart.
+
+## Order through retries
+
+The client applies a row's writes in order, but a write that fails does not stop the later ones. A timeout, `BUFFER_FULL` or `TIME_UNCONFIRMED` can fail append A and save append B. Repeating A then stores BA, for good.
+
+| Option | Verdict |
+|---|---|
+| Flush each batch, and repeat its failures | The order breaks inside a batch, and each batch waits for the slowest server. |
+| Rewind the partition after a failure | Right for puts without keys. B's key is used, so appends still end as BA. |
+| Chain writes with a condition on an offset cell | It adds a cell to the user's row, needs the grant `read`, and a false condition uses up the key. |
+| One write in flight for each row | Always right, but a busy counter would get one increment per round trip. |
+| That, except for consecutive increments and for mutations without keys | Chosen. Increments commute. For the others, a failure repeats everything that was sent after it. |
+
+The remaining cost is one keyed put, delete or append per round trip for each row. Removing it needs a server that refuses a session's later writes to a row after a failed one.
+
+## Former owners
+
+Kafka fences a paused task's commits, but not its writes. Keys on counters alone are not enough: a replayed delete removes increments that are duplicates by then, and a late put restores an old value.
+Timestamps order only puts, because a delete never hides a later put. So puts and deletes have keys too, by default. With the rule above, every task uses a key only after those before it, so the first uses are in order whoever makes them.
+
+A key without an event time would spare old backlogs `KEY_EXPIRED`. But a replay across the retention would then apply the older puts and skip the newer ones, so every key has a time.
+
+## Positions
+
+Offsets repeat in a re-created topic. With the timestamp only as the event time, the new records would fail with `KEY_CONFLICT`, or count as duplicates before an upgrade is finalized. With it in the key, they are new events.
+The connector's name is not a part, because a renamed connector reads the topic again and would bill it twice.
+
+## Connect's behaviour
+
+- It waits for dead letters before `preCommit`, so the task itself waits for those that it reports there.
+- An exception from `preCommit` rewinds the consumer and does not stop the task. The task keeps it for the next `put`.
+- An idle task gets no `put` until the next commit, so retries need `context.timeout`.
+
+## Exports in parts
+
+Parts that divide the current range map overlap or leave gaps if a range splits between their starts. So a row's part may depend only on its key and on the flags.
+
+| Option | Verdict |
+|---|---|
+| Equal slices of the key space | Real keys share a prefix, so one part would get them all. |
+| A plan that the first part stores in the cluster | Readers would need a write grant, and the plan a lifetime. |
+| A hash of the key | The default, because it needs nothing shared. Every part reads all rows. |
+| A saved range list | `--ranges`. Each row is read once. It is right with any list, so it needs no check against the cluster. |

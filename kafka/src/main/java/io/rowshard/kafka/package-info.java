@@ -1,0 +1,5 @@
+/** The Kafka Connect sink. */
+@NullMarked
+package io.rowshard.kafka;
+
+import org.jspecify.annotations.NullMarked;
