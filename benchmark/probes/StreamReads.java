@@ -12,9 +12,9 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Reads the change streams of all tables, with one reader for each. It prints how fast they catch
- * up with the changes of DELAY_SECONDS, and then the age of the changes at their delivery. The
- * servers must use this machine's clock.
+ * Reads the change streams of the benchmark's tables, each with one reader. It prints how fast they
+ * catch up with the changes of DELAY_SECONDS, and then the age of the changes at their delivery.
+ * The servers must use this machine's clock.
  *
  * <pre>
  * SERVERS DELAY_SECONDS FOLLOW_SECONDS
@@ -32,6 +32,7 @@ public final class StreamReads {
       List<ChangeCursor> cursors =
           client.admin().listTables().stream()
               .map(TableDescription::name)
+              .filter(table -> !table.equals("bench_runs"))
               .map(table -> client.createChangeCursor(table, StartPosition.LATEST))
               .toList();
       long delayMillis = 1000 * Long.parseLong(arguments[1]);
