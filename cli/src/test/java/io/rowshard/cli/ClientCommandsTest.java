@@ -106,6 +106,37 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void streamIsReadFromAStoredCursor() {
+    String[] read = {
+      "stream",
+      "read",
+      table,
+      "--until-current",
+      "--from",
+      "full-copy",
+      "--counter",
+      "km",
+      "--cursor-file",
+      directory.resolve(table + ".cursor").toString()
+    };
+    runSuccessfully("put", table, "a", "c=1");
+    assertFailure(run(read), 1, "no change stream");
+    assertFailure(run("stream", "enable", table, "--retention", "25h"), 2, "retention");
+    runSuccessfully("stream", "enable", table);
+
+    assertThat(runSuccessfully(read)).hasLineCount(1).contains("\"type\":\"state\",\"key\":\"a\"");
+    runSuccessfully("increment", table, "z", "km=5");
+    assertThat(runSuccessfully(read))
+        .hasLineCount(1)
+        .contains("\"type\":\"mutation\",\"key\":\"z\"", "\"value\":5,");
+    assertThat(runSuccessfully(read)).isEmpty();
+
+    runSuccessfully("stream", "disable", table);
+    runSuccessfully("stream", "enable", table);
+    assertFailure(run(read), 1, "created again");
+  }
+
+  @Test
   void readsSelectRowsAndCells() {
     for (String key : List.of("a", "n", "z")) {
       runSuccessfully("put", table, key, "f:x=1", "g:" + key + "=2", "h=3");

@@ -32,7 +32,8 @@ import java.util.stream.Stream;
  * loopback. Stop the active coordinator during the steady phase to see its failover as the longest
  * commit.
  *
- * <p>Arguments: coordinator addresses, first server port, server count, steady seconds.
+ * <p>Arguments: coordinator addresses, first server port, server count, steady seconds, and
+ * optionally {@code streams} to give each range change files too.
  */
 final class FleetLoad {
   private static final int RANGES_PER_SERVER = 200;
@@ -61,11 +62,14 @@ final class FleetLoad {
   public static void main(String[] arguments) throws Exception {
     List<Address> coordinators = Stream.of(arguments[0].split(",")).map(Address::parse).toList();
     FleetLoad load = new FleetLoad(coordinators, Integer.parseInt(arguments[2]));
-    load.run(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[3]));
+    load.run(
+        Integer.parseInt(arguments[1]),
+        Integer.parseInt(arguments[3]),
+        List.of(arguments).contains("streams"));
     load.runtimes.forEach(NettyRuntime::close);
   }
 
-  private void run(int firstPort, int steadySeconds) throws Exception {
+  private void run(int firstPort, int steadySeconds, boolean hasStreams) throws Exception {
     int serverCount = runtimes.size();
     for (int index = 0; index < serverCount; index++) {
       startServer(index, new Address("127.0.0.1", firstPort + index));
@@ -79,6 +83,9 @@ final class FleetLoad {
     for (int index = 0; index < serverCount; index++) {
       runs.add(new MatureRuns(servers.get(index), status, new SplittableRandom(index)));
       getLoop(index).execute(runs.get(index)::fillRanges);
+      if (hasStreams) {
+        getLoop(index).execute(runs.get(index)::fillChanges);
+      }
       Thread.sleep(150);
     }
     Thread.sleep(SECONDS.toMillis(REPORT_SECONDS));

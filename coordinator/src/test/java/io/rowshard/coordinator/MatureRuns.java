@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import io.rowshard.protocol.cluster.ChangeFile;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.FileInfo;
@@ -16,6 +17,7 @@ import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerStatus;
+import io.rowshard.protocol.stream.Positions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -35,12 +37,15 @@ final class MatureRuns {
   private static final Tier FLUSHES = new Tier(32, SECONDS.toMillis(33), 600_000, false);
   private static final List<Tier> TIERS = List.of(WINDOWS, MERGES, FLUSHES);
   private static final long TIME_TO_LIVE_MILLIS = DAYS.toMillis(30);
+  private static final long START_MILLIS = 1_800_000_000_000L;
+  private static final int MAX_CHANGE_FILE_COUNT = 64;
 
+  private final Map<Long, List<ChangeFile>> changesByRangeId = new HashMap<>();
   private final ModelServer server;
   private final int serverCount;
   private final Map<Integer, ServerInfo> serversById;
   private final RandomGenerator random;
-  private long nowMillis = 1_800_000_000_000L;
+  private long nowMillis = START_MILLIS;
 
   MatureRuns(ModelServer server, ClusterStatus status, RandomGenerator random) {
     this.server = server;
@@ -72,6 +77,31 @@ final class MatureRuns {
     runsByRangeId.forEach(server::setRuns);
   }
 
+  /** Gives each range the most change files that it can have. Each later flush replaces one. */
+  void fillChanges() {
+    for (int index = 0; index < MAX_CHANGE_FILE_COUNT; index++) {
+      nowMillis += FLUSHES.intervalMillis;
+      for (RangeRecord range : server.getRanges()) {
+        changesByRangeId
+            .computeIfAbsent(range.getRangeId(), unused -> new ArrayList<>())
+            .add(createChangeFile(range.getRangeId()));
+      }
+    }
+    changesByRangeId.forEach(
+        (rangeId, files) -> server.setChanges(rangeId, ChangeFile.createManifest(files, 1)));
+  }
+
+  private ChangeFile createChangeFile(long rangeId) {
+    RunInfo run = createRun(rangeId, FLUSHES);
+    long tick = (run.getNewestTimestampMillis() - START_MILLIS) / 1000;
+    int blockCount = 1 + (int) (run.getFile().getLength() >> 15);
+    return new ChangeFile(
+        run.getFile(),
+        Positions.getTickStart(tick) + random.nextInt(7000),
+        run.getNewestTimestampMillis(),
+        11 + 12 * blockCount);
+  }
+
   /** Replaces the range's oldest flushed run with a new one. */
   void flushRange(long rangeId) {
     nowMillis += FLUSHES.intervalMillis / server.getRanges().size();
@@ -83,6 +113,12 @@ final class MatureRuns {
     runs.remove(runs.size() - FLUSHES.runCount);
     runs.add(createRun(rangeId, FLUSHES));
     server.setRuns(rangeId, runs);
+    List<ChangeFile> files = changesByRangeId.get(rangeId);
+    if (files != null) {
+      long floorPosition = files.remove(0).lastPosition();
+      files.add(createChangeFile(rangeId));
+      server.setChanges(rangeId, ChangeFile.createManifest(files, floorPosition));
+    }
   }
 
   private RunInfo createRun(long rangeId, Tier tier) {

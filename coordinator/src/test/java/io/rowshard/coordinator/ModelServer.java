@@ -9,6 +9,7 @@ import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.Assignment;
 import io.rowshard.protocol.proto.AssignmentList;
+import io.rowshard.protocol.proto.ChangeManifest;
 import io.rowshard.protocol.proto.CheckReplicasResponse;
 import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.Empty;
@@ -341,6 +342,12 @@ public final class ModelServer {
   void setRuns(long rangeId, List<RunInfo> runs) {
     updateManifest(
         ranges.get(rangeId).toBuilder().setManifest(Manifests.createManifest(runs)).build());
+  }
+
+  void setChanges(long rangeId, ChangeManifest changes) {
+    RangeRecord.Builder range = ranges.get(rangeId).toBuilder();
+    range.getManifestBuilder().setChanges(changes);
+    updateManifest(range.build());
   }
 
   public void clearRuns(long rangeId) {

@@ -113,7 +113,8 @@ final class ChangeFileCompactor implements CompactionJobSource {
         return new Task(isDamaged ? Queue.REPAIR : Queue.RELOCATION, List.of(file));
       }
     }
-    List<ChangeFile> inputs = ChangeMergePolicy.chooseInputs(changes.getFiles());
+    List<ChangeFile> inputs =
+        ChangeMergePolicy.chooseInputs(changes.getFiles(), scheduler.getRunBudget());
     if (inputs.isEmpty() || isMergeBarred(inputs) || inputs.stream().anyMatch(this::isBackingOff)) {
       return null;
     }

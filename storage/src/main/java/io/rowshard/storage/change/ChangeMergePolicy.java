@@ -1,5 +1,6 @@
 package io.rowshard.storage.change;
 
+import com.google.common.primitives.Ints;
 import io.rowshard.protocol.cluster.ChangeFile;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -11,6 +12,9 @@ public final class ChangeMergePolicy {
 
   private static final int FAN_IN = 8;
 
+  /** With a lower limit, merges would copy the same bytes too often. */
+  private static final int MIN_FILE_LIMIT = 2 * FAN_IN;
+
   /** Bounds a repair, and the index that each read of the file loads. */
   private static final long MAX_FILE_BYTES = 256 << 20;
 
@@ -19,11 +23,15 @@ public final class ChangeMergePolicy {
   /**
    * Returns the consecutive files to concatenate next, or none. They are those of the most similar
    * lengths, so that each copy of a byte multiplies the length of its file by about the fan-in.
+   *
+   * @param runBudget the runs per range for which the nodes have memory. A range has no more change
+   *     files than that, if {@link #MIN_FILE_LIMIT} permits it.
    */
-  public static List<ChangeFile> chooseInputs(List<ChangeFile> files) {
+  public static List<ChangeFile> chooseInputs(List<ChangeFile> files, int runBudget) {
+    int fileLimit = Ints.constrainToRange(runBudget, MIN_FILE_LIMIT, MAX_FILE_COUNT);
     List<ChangeFile> bestInputs = List.of();
     double bestShare = 1;
-    for (int start = 0; files.size() > MAX_FILE_COUNT && start + FAN_IN <= files.size(); start++) {
+    for (int start = 0; files.size() > fileLimit && start + FAN_IN <= files.size(); start++) {
       List<ChangeFile> inputs = files.subList(start, start + FAN_IN);
       LongSummaryStatistics lengths =
           inputs.stream().mapToLong(input -> input.file().getLength()).summaryStatistics();
