@@ -1,5 +1,6 @@
 package io.rowshard.simulator;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.rowshard.runtime.Address;
@@ -28,6 +29,7 @@ public final class SimulatedMachine {
   private boolean isDroppingConnectRequests;
   private long wallClockOffsetMillis;
   private long sendDelayNanos;
+  private double packetLossProbability;
   private long extraTaskDelayNanos;
   private int nanosPerWorkUnit = DEFAULT_NANOS_PER_WORK_UNIT;
   private long nanosPerReceivedFrame;
@@ -110,6 +112,19 @@ public final class SimulatedMachine {
   /** Adds {@code delay} to everything that this machine sends from now on. */
   public void setSendDelay(Duration delay) {
     sendDelayNanos = delay.toNanos();
+  }
+
+  /**
+   * Loses packets from and to this machine. Each arrives after its retransmission, and delays the
+   * rest of its connection.
+   */
+  public void setPacketLossProbability(double probability) {
+    checkArgument(probability >= 0 && probability < 1, "probability=%s must be below 1", probability);
+    packetLossProbability = probability;
+  }
+
+  double getPacketLossProbability() {
+    return packetLossProbability;
   }
 
   /** Sets the speed of the CPU. It matters only in a simulation that counts work. */

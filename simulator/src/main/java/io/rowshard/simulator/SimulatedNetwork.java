@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * closed the connection by then.
  */
 public final class SimulatedNetwork {
+  /** Linux's shortest retransmission timeout. */
+  private static final long RETRANSMISSION_NANOS = Duration.ofMillis(200).toNanos();
+
   private static final long MAX_RETRANSMIT_DELAY_NANOS = 200_000_000;
 
   /** What happens to a frame and to the rest of its stream. */
@@ -173,6 +176,11 @@ public final class SimulatedNetwork {
   long drawLatencyNanos(SimulatedMachine source, SimulatedMachine target) {
     long extraNanos =
         linkDelayNanos.isEmpty() ? 0 : linkDelayNanos.getOrDefault(new Link(source, target), 0L);
+    double lossProbability =
+        Math.max(source.getPacketLossProbability(), target.getPacketLossProbability());
+    while (lossProbability > 0 && random.nextDouble() < lossProbability) {
+      extraNanos += RETRANSMISSION_NANOS;
+    }
     return random.nextLong(minLatencyNanos, maxLatencyNanos + 1)
         + source.getSendDelayNanos()
         + extraNanos;

@@ -131,6 +131,7 @@ public final class HeartbeatSender {
       merged
           .setMaxWriteLatencyMillis(
               Math.max(merged.getMaxWriteLatencyMillis(), status.getMaxWriteLatencyMillis()))
+          .setRoundTripMillis(Math.max(merged.getRoundTripMillis(), status.getRoundTripMillis()))
           .setLoopDelayMillis(Math.max(merged.getLoopDelayMillis(), status.getLoopDelayMillis()))
           .setDiskDelayMillis(Math.max(merged.getDiskDelayMillis(), status.getDiskDelayMillis()));
     }

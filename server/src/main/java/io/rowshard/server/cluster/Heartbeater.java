@@ -50,7 +50,7 @@ public final class Heartbeater {
   private long lastSendNanos;
   private long lastResponseNanos;
   private double lastRowCount;
-  private long roundTripNanos;
+  private long maxRoundTripNanos;
   private MetadataPressure metadataPressure = MetadataPressure.NO_PRESSURE;
   private long meanStoredBytes = Long.MAX_VALUE;
 
@@ -116,7 +116,7 @@ public final class Heartbeater {
             .setDiskFreeBytes(disk.freeBytes())
             .setDiskFull(disk.full())
             .setReplicas(segments.getReplicaReport())
-            .setRoundTripMillis(toMillis(roundTripNanos))
+            .setRoundTripMillis(toMillis(maxRoundTripNanos))
             .addAllRangeLoads(measuredRanges.stream().map(Heartbeater::describeLoad).toList())
             .addAllFailedRangeIds(rangeFailures.takeFailedOpens(ranges))
             .addAllUnreadableRangeIds(rangeFailures.takeFailedReads(ranges))
@@ -129,6 +129,7 @@ public final class Heartbeater {
       request.setLoad(load);
       load = null;
     }
+    maxRoundTripNanos = 0;
     lastSendNanos = nowNanos;
     lastRowCount = rowCount;
     sender.sendStatus(request.build(), serverCount);
@@ -145,7 +146,7 @@ public final class Heartbeater {
     lastResponseNanos = nowNanos;
     isListedAsSlow = response.getSlowServerIdsList().contains(serverId);
     segments.setSlowServerIds(response.getSlowServerIdsList());
-    this.roundTripNanos = roundTripNanos;
+    maxRoundTripNanos = Math.max(maxRoundTripNanos, roundTripNanos);
     clock.applyHeartbeat(response, roundTripNanos);
     metadataPressure = response.getMetadataPressure();
     meanStoredBytes = response.getMeanStoredBytes();

@@ -1,5 +1,6 @@
 package io.rowshard.testing.process;
 
+import java.util.SplittableRandom;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -44,13 +45,14 @@ final class FaultProxy implements AutoCloseable {
 
   private static final String TARGET_HOST = "127.0.0.1";
   private static final Duration BLOCKED = Duration.ofDays(1);
+  private static final Duration RETRANSMISSION_TIMEOUT = Duration.ofMillis(200);
   private static final long MAX_QUEUED_BYTES = 8 << 20;
 
   /** Selects directed links by the names of the sending and the receiving process. */
   interface LinkFilter extends BiPredicate<String, String> {}
 
   /** Received bytes, or the end of the stream if {@code bytes} is null. */
-  private record Chunk(@Nullable ByteBuf bytes, long arrivalNanos) {}
+  private record Chunk(@Nullable ByteBuf bytes, long arrivalNanos, double lossDraw) {}
 
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
@@ -61,6 +63,11 @@ final class FaultProxy implements AutoCloseable {
   private final Set<Stream> streams = new LinkedHashSet<>();
   private LinkFilter impairedLinks = (sender, receiver) -> false;
   private Duration delay = Duration.ZERO;
+
+  /** The share of the chunks on {@link #impairedLinks} that {@link #delay} applies to. */
+  private double delayedShare;
+
+  private SplittableRandom random = new SplittableRandom(0);
 
   /** {@code processNames} returns the name of each running process by its ID. */
   FaultProxy(Supplier<Map<Long, String>> processNames) {
@@ -98,10 +105,24 @@ final class FaultProxy implements AutoCloseable {
 
   /** Delays the bytes on {@code links}, and heals all others. */
   void delayLinks(LinkFilter links, Duration newDelay) {
+    impairLinks(links, newDelay, 1);
+  }
+
+  /**
+   * Delays random chunks on {@code links} as their retransmission would, together with the bytes
+   * behind them. Heals all other links.
+   */
+  void losePackets(LinkFilter links, double probability, long seed) {
+    runOnLoop(() -> random = new SplittableRandom(seed));
+    impairLinks(links, RETRANSMISSION_TIMEOUT, probability);
+  }
+
+  private void impairLinks(LinkFilter links, Duration newDelay, double share) {
     runOnLoop(
         () -> {
           impairedLinks = links;
           delay = newDelay;
+          delayedShare = share;
           List.copyOf(streams).forEach(Stream::forwardDueChunks);
         });
   }
@@ -231,7 +252,8 @@ final class FaultProxy implements AutoCloseable {
       }
       long delayNanos = mayBeImpaired && matches(impairedLinks) ? delay.toNanos() : 0;
       while (!chunks.isEmpty()
-          && System.nanoTime() - chunks.element().arrivalNanos() >= delayNanos) {
+          && (chunks.element().lossDraw() >= delayedShare
+              || System.nanoTime() - chunks.element().arrivalNanos() >= delayNanos)) {
         ByteBuf bytes = chunks.remove().bytes();
         if (bytes == null) {
           streams.remove(this);
@@ -254,7 +276,7 @@ final class FaultProxy implements AutoCloseable {
     }
 
     private void enqueueChunk(@Nullable ByteBuf bytes) {
-      chunks.add(new Chunk(bytes, System.nanoTime()));
+      chunks.add(new Chunk(bytes, System.nanoTime(), random.nextDouble()));
       if (chunks.size() == 1) {
         forwardDueChunks();
       }

@@ -15,6 +15,8 @@ enum FaultScenario {
   KILL_SERVER(DIRECT, ServerFaults::killServer),
   PAUSE_SERVER(DIRECT, ServerFaults::pauseServer),
   STARVE_SERVER(DIRECT, ServerFaults::starveServer),
+  STARVE_SERVER_IN_SHORT_PAUSES(DIRECT, CpuFaults::starveServerInShortPauses),
+  STEAL_CPU_OF_ALL_SERVERS(DIRECT, CpuFaults::stealCpuOfAllServers),
   KILL_TWO_SERVERS(DIRECT, ServerFaults::killTwoServers),
   KILL_NEW_OWNER(DIRECT, ServerFaults::killNewOwner),
   KILL_OWNER_WITH_PENDING_RECORDS(DIRECT, PendingWriteFaults::killOwnerWithPendingRecords),
@@ -40,6 +42,7 @@ enum FaultScenario {
   LOST_SHARDS_AND_RACK(run -> new ShardFaults(run).loseShardsAndRack()),
 
   SLOW_LINKS(PROXIED, NetworkFaults::delayServer),
+  LOSSY_LINKS(PROXIED, NetworkFaults::losePackets),
   DROP_REPLIES(PROXIED, NetworkFaults::dropReplies),
   DROP_REPLIES_THEN_KILL(PROXIED, NetworkFaults::dropRepliesThenKill),
   ISOLATE_SERVER(PROXIED, NetworkFaults::isolateServer),

@@ -21,6 +21,15 @@ final class NetworkFaults {
     run.getProxy().heal();
   }
 
+  /** A tenth of the packets from and to one server need a retransmission. */
+  static void losePackets(FaultRun run) {
+    LocalNode server = run.chooseOwner();
+    run.getProxy().losePackets(selectLinksOf(server), 0.1, run.getRandom().nextLong());
+    run.waitUntilRangesMoveOff(server);
+    run.waitUntilAvailable();
+    run.getProxy().heal();
+  }
+
   static void dropReplies(FaultRun run) {
     LinkFilter replies = selectReplies(run.getCluster().getServers());
     for (int round = 0; round < 10; round++) {

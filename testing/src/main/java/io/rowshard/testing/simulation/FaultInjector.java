@@ -287,6 +287,11 @@ final class FaultInjector {
         slow.setSendDelay(choices.chooseDuration(10, 5_000));
         schedule.scheduleRepair(duration, () -> slow.setSendDelay(Duration.ZERO));
       }
+      case PACKET_LOSS -> {
+        SimulatedMachine lossy = chooseMachine(machine);
+        lossy.setPacketLossProbability(choices.chooseCount(1, 40) / 100.0);
+        schedule.scheduleRepair(duration.plusSeconds(5), () -> lossy.setPacketLossProbability(0));
+      }
       case ADDRESS_SWAP ->
           swapAddresses(
               choices.isChosen(0.25) ? cluster.getCoordinators() : runningServers, duration);

@@ -82,6 +82,8 @@ public enum FaultType {
   /** The servers of one rack reach only each other. */
   RACK_PARTITION,
   SLOW_NETWORK,
+  /** Single packets from and to one machine arrive only after their retransmission. */
+  PACKET_LOSS,
   /** Two nodes swap their IP addresses, and some machines keep the old DNS records for a while. */
   ADDRESS_SWAP,
   CONNECTION_RESETS,
