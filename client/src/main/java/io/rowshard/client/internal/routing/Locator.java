@@ -60,8 +60,8 @@ public final class Locator {
   private @Nullable MapFetch fetch;
   private @Nullable Address lastSource;
 
-  /** The source of the next fetch: one that has just replied, or has held an eviction poll. */
-  private @Nullable RpcChannel preferredChannel;
+  /** The server of an eviction poll has passed its silence checks, so it gets the replacement. */
+  private @Nullable RpcChannel replacedPollChannel;
 
   /** Whether the last fetch has failed, or its answer was too old for a waiter. */
   private boolean needsOtherSource;
@@ -102,6 +102,9 @@ public final class Locator {
 
   private @Nullable RpcChannel announcer;
   private boolean hasAnnouncedChange;
+
+  /** Whether the server of {@link #fetch} is known to have a change, so that it is merely slow. */
+  private boolean isFetchFromAnnouncer;
 
   private long redirectVersion;
   private int redirectCount;
@@ -166,7 +169,7 @@ public final class Locator {
   public void watchMap(long waitStartNanos) {
     hasUnservedWatch = true;
     if (fetch != null && fetch.request.getWaitsForServerChange()) {
-      preferredChannel = fetch.channel;
+      replacedPollChannel = fetch.channel;
       endFetch(fetch);
     }
     if (fetch == null) {
@@ -223,7 +226,21 @@ public final class Locator {
     if (isNew) {
       hasAnnouncedChange = announcedVersion > cache.getOldestVersion();
     }
+    if (hasAnnouncedChange && fetch != null && isPollOverdue(fetch)) {
+      long waitStartNanos = Math.min(watchStartNanos, fetch.startNanos);
+      endFetch(fetch);
+      watchMap(waitStartNanos);
+    }
     return isNew && hasAnnouncedChange;
+  }
+
+  /** A poll for any change returns at once, unless its server lacks the announced one. */
+  private boolean isPollOverdue(MapFetch poll) {
+    return poll.isLongPoll()
+        && !poll.request.getWaitsForServerChange()
+        && !isFetchFromAnnouncer
+        && poll.channel != announcer
+        && context.getNowNanos() - poll.startNanos >= context.getSlowReplyNanos();
   }
 
   /** Returns whether a reply has named a newer map than the cached one. */
@@ -249,7 +266,6 @@ public final class Locator {
     }
     if (fetch == null) {
       hasUnservedWatch = true;
-      preferredChannel = announcer;
       watchStartNanos = Math.max(watchStartNanos, nowNanos);
       timer.runBy(getFetchDueNanos());
     }
@@ -411,7 +427,8 @@ public final class Locator {
         silentPollCount > 0
             ? channels.chooseLastResponder(lastSource)
             : channels.choosePreferred(findPreferredSource(), lastSource);
-    preferredChannel = null;
+    replacedPollChannel = null;
+    isFetchFromAnnouncer = hasAnnouncedChange && channel == announcer;
     lastSource = channel.getAddress();
     MapFetch started =
         new MapFetch(
@@ -431,9 +448,10 @@ public final class Locator {
    * server of the last read or write, so that they do not depend on an unrelated one.
    */
   private @Nullable RpcChannel findPreferredSource() {
-    return waiters.needsCurrentMap() && !needsOtherSource
-        ? channels.getLastUsedChannel()
-        : preferredChannel;
+    if (waiters.needsCurrentMap() && !needsOtherSource) {
+      return channels.getLastUsedChannel();
+    }
+    return hasAnnouncedChange && !needsOtherSource ? announcer : replacedPollChannel;
   }
 
   private boolean hasOutdatedRoutes() {
