@@ -119,7 +119,8 @@ public final class SimulatedMachine {
    * rest of its connection.
    */
   public void setPacketLossProbability(double probability) {
-    checkArgument(probability >= 0 && probability < 1, "probability=%s must be below 1", probability);
+    checkArgument(
+        probability >= 0 && probability < 1, "probability=%s must be below 1", probability);
     packetLossProbability = probability;
   }
 

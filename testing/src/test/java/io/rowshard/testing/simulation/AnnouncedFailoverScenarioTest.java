@@ -80,7 +80,11 @@ final class AnnouncedFailoverScenarioTest {
   @Test
   void changingMapAndSlowRepliesCostFewRequestsAndHideNoEviction() {
     long startCount = sumLocationRequests();
-    owner.getMachine().setSendDelay(Duration.ofMillis(130));
+    simulation.getMachines().stream()
+        .filter(machine -> machine.getHost().startsWith("client-"))
+        .forEach(
+            machine ->
+                scenario.network.setLinkDelay(owner.getMachine(), machine, Duration.ofMillis(130)));
     for (int index = 0; index < 40; index++) {
       simulation.await(scenario.getAdmin().createTable("table" + index, List.of()));
       writeToBothServers();

@@ -1,18 +1,18 @@
 package io.rowshard.testing.simulation;
 
-import io.rowshard.client.internal.ClientTuning;
-import io.rowshard.client.ClientConfig;
 import static io.rowshard.testing.simulation.OpenBugSteps.createKeys;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.ClientConfig;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
@@ -76,7 +76,13 @@ final class SlowServerScenarioTest {
     new OpenBugSteps(scenario).createTable(TABLE, keys);
     clients =
         IntStream.range(0, 20)
-            .mapToObj(index -> SimulatedCluster.createClient(simulation.addMachine("writer-" + index).startProcess(), scenario.cluster.getServers(), ClientConfig.builder().linger(LINGER), ClientTuning.defaults()))
+            .mapToObj(
+                index ->
+                    SimulatedCluster.createClient(
+                        simulation.addMachine("writer-" + index).startProcess(),
+                        scenario.cluster.getServers(),
+                        ClientConfig.builder().linger(LINGER),
+                        ClientTuning.defaults()))
             .toList();
   }
 

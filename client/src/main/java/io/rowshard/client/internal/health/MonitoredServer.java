@@ -177,15 +177,17 @@ public final class MonitoredServer {
       boolean isOverdue = channel == null || nowNanos - oldestRequestNanos >= lateNanos;
       handleEvent(isOverdue ? Event.OVERDUE_REQUEST : Event.ON_TIME);
     }
-    boolean isSlow = nowNanos - oldestRequestNanos >= context.getSlowReplyNanos();
+    long waitStartNanos = Math.min(oldestRequestNanos, getHeldRequestNanos());
+    boolean isSlow = nowNanos - waitStartNanos >= context.getSlowReplyNanos();
     if (isWatched && isSlow && channel != null && locator.hasAnnouncedChange()) {
       locator.watchAnnouncedEviction(channel.getAddress());
     }
     if (state == ServerState.HEALTHY) {
       return isWatched
           ? Math.min(
-              Math.min(oldestRequestNanos, nowNanos)
-                  + (isSlow ? lateNanos : monitor.getFirstCheckDelayNanos()),
+              isSlow
+                  ? Math.min(oldestRequestNanos, nowNanos) + lateNanos
+                  : Math.min(waitStartNanos, nowNanos) + monitor.getFirstCheckDelayNanos(),
               checkHeldRequests(locator, nowNanos))
           : Long.MAX_VALUE;
     }
@@ -218,10 +220,7 @@ public final class MonitoredServer {
    * {@link Long#MAX_VALUE}.
    */
   private long checkHeldRequests(Locator locator, long nowNanos) {
-    long sendNanos = Long.MAX_VALUE;
-    for (RequestQueue queue : queues) {
-      sendNanos = Math.min(sendNanos, queue.getHeldRequestNanos());
-    }
+    long sendNanos = getHeldRequestNanos();
     long watchNanos = LongMath.saturatedAdd(sendNanos, 2 * context.tuning().lateNanos());
     if (nowNanos < watchNanos) {
       return watchNanos;
@@ -293,6 +292,14 @@ public final class MonitoredServer {
       }
       queues.forEach(RequestQueue::handleStateChange);
     }
+  }
+
+  private long getHeldRequestNanos() {
+    long sendNanos = Long.MAX_VALUE;
+    for (RequestQueue queue : queues) {
+      sendNanos = Math.min(sendNanos, queue.getHeldRequestNanos());
+    }
+    return sendNanos;
   }
 
   private long getOldestRequestNanos() {
