@@ -97,6 +97,24 @@ class FailureDetectionTest {
     assertThat(cluster.getCount("evictions")).isEqualTo(expectedCount);
   }
 
+  @Test
+  void longPausesOfAllServersEvictNoneAndAreSoonForgotten() {
+    ControlPlane cluster = new ControlPlane(8, 80);
+    cluster.runForSeconds(10);
+    IntStream.range(0, 8).forEach(index -> cluster.getServerProcess(index).pause());
+    cluster.runForSeconds(2);
+    IntStream.range(0, 8).forEach(index -> cluster.getServerProcess(index).resume());
+    for (int index = 0; index < 8; index++) {
+      pauseServer(cluster, index, 2);
+    }
+    cluster.runForSeconds(20);
+    assertThat(cluster.getCount("evictions")).isZero();
+
+    pauseServer(cluster, 0, 1.6);
+
+    assertThat(cluster.getCount("evictions")).isOne();
+  }
+
   private static void pauseServer(ControlPlane cluster, int index, double seconds) {
     cluster.getServerProcess(index).pause();
     cluster.runForSeconds(seconds);

@@ -269,15 +269,15 @@ final class HealthPolicy {
    * present pauses. In a failing rack, silence is no pause.
    */
   private long getSilenceTimeoutNanos(Member member) {
+    long minNanos = 0;
     if (!budget.isInFailingRack(member)) {
       if (isRecovering(member)) {
-        return RECOVERING_FACTOR * stallTimeoutNanos;
-      }
-      if (wasRecentAtLastContact(member, member.observed.lastReturnNanos())) {
-        return stallTimeoutNanos;
+        minNanos = RECOVERING_FACTOR * stallTimeoutNanos;
+      } else if (wasRecentAtLastContact(member, member.observed.lastReturnNanos())) {
+        minNanos = stallTimeoutNanos;
       }
     }
-    return member.observed.silenceTimeoutNanos();
+    return Math.max(minNanos, member.observed.silenceTimeoutNanos());
   }
 
   private void evictUnusableRacks() {

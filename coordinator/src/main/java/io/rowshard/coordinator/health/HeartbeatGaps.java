@@ -3,7 +3,6 @@ package io.rowshard.coordinator.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.primitives.Longs;
 import io.rowshard.coordinator.CoordinatorConfig;
 
 /**
@@ -16,13 +15,17 @@ final class HeartbeatGaps {
   /** Stands for the gaps that this term has not seen. */
   private static final double INITIAL_GAP_NANOS = (double) MILLISECONDS.toNanos(240);
 
-  /** A longer gap was an outage, and says nothing about the next pause. */
-  private static final double MAX_GAP_NANOS = (double) MILLISECONDS.toNanos(600);
+  /** A longer gap comes from an overload or an outage, which ends, and is forgotten sooner. */
+  private static final double MAX_PAUSE_NANOS = (double) MILLISECONDS.toNanos(600);
+
+  private static final long OVERLOAD_HALF_LIFE_NANOS = SECONDS.toNanos(10);
+  private static final double MAX_GAP_NANOS = 4 * MAX_PAUSE_NANOS;
 
   private double peakNanos = INITIAL_GAP_NANOS;
 
   void addGap(long gapNanos) {
-    double decayedNanos = peakNanos * Math.pow(0.5, (double) gapNanos / HALF_LIFE_NANOS);
+    long halfLifeNanos = peakNanos > MAX_PAUSE_NANOS ? OVERLOAD_HALF_LIFE_NANOS : HALF_LIFE_NANOS;
+    double decayedNanos = peakNanos * Math.pow(0.5, (double) gapNanos / halfLifeNanos);
     peakNanos = Math.max(decayedNanos, Math.min((double) gapNanos, MAX_GAP_NANOS));
   }
 
@@ -31,10 +34,7 @@ final class HeartbeatGaps {
   }
 
   static long computeTimeoutNanos(CoordinatorConfig config, double peakGapNanos) {
-    return Longs.constrainToRange(
-        (long) (TIMEOUT_TO_GAP_RATIO * peakGapNanos),
-        config.silenceTimeoutNanos(),
-        config.getEffectiveStallTimeoutNanos());
+    return Math.max(config.silenceTimeoutNanos(), (long) (TIMEOUT_TO_GAP_RATIO * peakGapNanos));
   }
 
   static long getInitialTimeoutNanos(CoordinatorConfig config) {
