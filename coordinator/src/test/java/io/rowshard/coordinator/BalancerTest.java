@@ -33,6 +33,16 @@ class BalancerTest {
   }
 
   @Test
+  void serverThatWasOnlyCutOffTakesItsShareSoonAfterItsQuarantine() {
+    ControlPlane cluster = new ControlPlane(40, 4000);
+    cluster.getServerProcess(0).pause();
+    cluster.runForSeconds(3);
+    cluster.getServerProcess(0).resume();
+    cluster.runForSeconds(10 + 8.5);
+    assertThat(cluster.countOpenRanges().get(0)).isBetween(98, 102);
+  }
+
+  @Test
   void serverWithLateReplicasTakesItsShareOnlyOnceItRecovers() {
     ControlPlane cluster = new ControlPlane(5, 120);
     cluster.addServer();

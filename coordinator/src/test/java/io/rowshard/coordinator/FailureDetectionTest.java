@@ -123,7 +123,7 @@ class FailureDetectionTest {
 
   @Test
   void crashAfterAFailedProbeEndsTheLongerTimeout() {
-    ControlPlane cluster = new ControlPlane(12, 132);
+    ControlPlane cluster = new ControlPlane(6, 60);
     cluster.getServerProcess(0).kill();
     cluster.runForSeconds(1);
     cluster.serverMachines.get(1).cutPower();
@@ -194,7 +194,7 @@ class FailureDetectionTest {
 
   @Test
   void serverThatFallsSilentDuringRecoveriesGetsLongerTimeout() {
-    ControlPlane cluster = new ControlPlane(12, 132);
+    ControlPlane cluster = new ControlPlane(6, 60);
     cluster.getServerProcess(0).kill();
     cluster.runForSeconds(1);
     cluster.getServerProcess(1).pause();
@@ -209,10 +209,11 @@ class FailureDetectionTest {
     ControlPlane cluster = new ControlPlane(30, 3000);
     cluster.runForSeconds(10);
     cluster.getServerProcess(0).kill();
+    cluster.getServerProcess(1).kill();
     cluster.runForSeconds(1);
-    cluster.getServerProcess(1).pause();
+    cluster.getServerProcess(2).pause();
     cluster.runForSeconds(0.65);
-    assertThat(cluster.getCount("evictions")).isEqualTo(2);
+    assertThat(cluster.getCount("evictions")).isEqualTo(3);
   }
 
   @Test

@@ -54,9 +54,9 @@ class SlowServerTest {
   void recoveredServerRegainsItsLoadGraduallyAndGetsNoRecoveriesMeanwhile() {
     ControlPlane cluster = new ControlPlane(8, 320);
     runWithDelays(cluster, 10, (index, rangeCount) -> index == 0 ? 2000 : 10);
-    runWithDelays(cluster, 13, (index, rangeCount) -> 10);
+    runWithDelays(cluster, 33, (index, rangeCount) -> 10);
     assertThat(cluster.countOpenRanges().get(0)).isZero();
-    runWithDelays(cluster, 11.5, (index, rangeCount) -> 10);
+    runWithDelays(cluster, 23.5, (index, rangeCount) -> 10);
     List<Long> lostRangeIds = listRangeIds(cluster.servers.get(1));
     assertThat(cluster.countOpenRanges().get(0)).isBetween(5, 20);
 
@@ -64,7 +64,7 @@ class SlowServerTest {
     cluster.runForSeconds(0.05);
     assertThat(listRangeIds(cluster.servers.get(0))).doesNotContainAnyElementsOf(lostRangeIds);
 
-    runWithDelays(cluster, 30, (index, rangeCount) -> 10);
+    runWithDelays(cluster, 50, (index, rangeCount) -> 10);
     assertThat(cluster.countOpenRanges().get(0)).isBetween(41, 46);
     assertThat(cluster.servers.get(0).lastHeartbeat.getSlowServerIdsList()).isEmpty();
   }
@@ -124,14 +124,13 @@ class SlowServerTest {
     int seconds = 200;
     for (int second = 0; second < seconds; second++) {
       runWithDelays(cluster, 1, delays);
+      // Shedding ends once a quarter is delayed.
+      assertThat(countDelayedServers(cluster)).isLessThan(FLEET_SIZE / 3);
       assertThat(cluster.servers.stream().map(server -> server.getRanges().size()))
           .as("the load that the budget permits")
           .allMatch(count -> count <= FLEET_RANGE_COUNT * 5 / 4);
     }
 
-    assertThat(cluster.servers)
-        .filteredOn(server -> server.health.getMaxWriteLatencyMillis() > 150)
-        .hasSizeLessThan(FLEET_SIZE / 10);
     assertThat((double) cluster.getCount("moves") / seconds)
         .as("moves per second")
         .isLessThan(0.003 * FLEET_SIZE * FLEET_RANGE_COUNT);
@@ -184,6 +183,10 @@ class SlowServerTest {
             .mapToDouble(server -> server.getRanges().size())
             .sum()
         / (FLEET_SIZE * FLEET_RANGE_COUNT);
+  }
+
+  private static long countDelayedServers(ControlPlane cluster) {
+    return cluster.servers.stream().filter(server -> server.health.getMaxWriteLatencyMillis() > 150).count();
   }
 
   private static List<Long> listRangeIds(ModelServer server) {

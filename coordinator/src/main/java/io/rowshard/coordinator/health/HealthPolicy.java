@@ -35,6 +35,15 @@ final class HealthPolicy {
   /** A recovering server's timeouts are this many times longer, or evictions could cascade. */
   private static final int RECOVERING_FACTOR = 4;
 
+  /**
+   * An eviction stalls its ranges for longer where all servers have longer delays, so a severe delay
+   * must first last this many times its limit.
+   */
+  private static final int RECOVERY_TO_SEVERE_RATIO = 3;
+
+  /** A server that has lost its whole capacity has this many further quarantines. */
+  private static final int LOST_CAPACITY_QUARANTINES = 2;
+
   /** A server regains its whole capacity in this many times its quarantine. */
   private static final int REGAIN_QUARANTINES = 2;
 
@@ -130,7 +139,7 @@ final class HealthPolicy {
                 member.observed.rangeCount() > 0
                     ? (long) (member.health.capacity().severeTimeouts() * slowTimeoutNanos)
                     : 0,
-            slowTimeoutNanos / 2),
+            Math.max(slowTimeoutNanos / 2, RECOVERY_TO_SEVERE_RATIO * MILLISECONDS.toNanos(delayLimits.severeMillis()))),
         // A planned move depends on its owner's speed, and an eviction does not.
         new Symptom(
             Cause.SHED_TIMEOUT,
@@ -377,9 +386,11 @@ final class HealthPolicy {
   }
 
   private void quarantineServer(Member member, boolean isCrash) {
+    double factor = 1 + LOST_CAPACITY_QUARANTINES * (1 - member.health.capacity().share());
+    long baseNanos = (long) (factor * (double) config.quarantineNanos());
     member.health =
         member.health.withQuarantine(
-            member.health.quarantine().addIncident(nowNanos, config.quarantineNanos(), isCrash));
+            member.health.quarantine().addIncident(nowNanos, baseNanos, isCrash));
   }
 
   private List<Member> selectMembers(Condition... conditions) {

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** Finds when recoveries have added so much to one server's load that it may pause or lag. */
 public final class RecoveryLoad {
-  /** In a large cluster, one server's failure adds less than this share of a server's ranges. */
-  private static final double MIN_SHARE = 0.05;
+  /** Only the loss of a rack, or of a server of a small cluster, adds this share of ranges. */
+  private static final double MIN_SHARE = 0.15;
 
   /** Recoveries that are assigned this close together add up. */
   private static final long WINDOW_NANOS = SECONDS.toNanos(10);

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Balancer {
   static final int MAX_OUTGOING_MOVE_COUNT = 16;
+
+  /** Further moves would only wait for the flushes of these, and be decided too early. */
+  private static final int MAX_SHEDDING_MOVE_COUNT = 2 * MAX_OUTGOING_MOVE_COUNT;
+
   private static final int MIN_INCOMING_RANGE_COUNT = 2;
   private static final int MAX_INCOMING_RANGE_COUNT = 64;
   private static final int MAX_MOVE_COUNT = 1024;
@@ -100,7 +104,7 @@ public final class Balancer {
 
   private static boolean mustShed(Server server) {
     return server.health.capacity().isShedding()
-        && server.getRanges().size() > server.outgoingMoveCount;
+        && server.outgoingMoveCount < Math.min(server.getRanges().size(), MAX_SHEDDING_MOVE_COUNT);
   }
 
   private List<Server> listParticipants() {
@@ -165,10 +169,9 @@ public final class Balancer {
    */
   private static void updateRangeCountLimit(Server server) {
     int openCount = server.getRanges().size() - server.getOpeningRangeCount();
+    int minCount = server.isWarm ? MAX_INCOMING_RANGE_COUNT / 2 : MIN_INCOMING_RANGE_COUNT;
     server.rangeCountLimit =
-        openCount
-            + Ints.constrainToRange(
-                openCount / 2, MIN_INCOMING_RANGE_COUNT, MAX_INCOMING_RANGE_COUNT);
+        openCount + Ints.constrainToRange(openCount / 2, minCount, MAX_INCOMING_RANGE_COUNT);
   }
 
   /** Returns whether any range moves. */

@@ -142,6 +142,7 @@ public final class MembershipService {
       @Nullable Server previous, RegisterRequest request, String ipAddress) {
     boolean wasLive = previous != null && previous.info.getLive();
     if (previous != null) {
+      previous.isWarm = previous.info.getIncarnation() == request.getServer().getIncarnation();
       replicas.getStoppedServers().recordContact(previous, request.getServer().getIncarnation());
     }
     boolean storesIpAddress = metadata.getClusterVersion().isEnabled(Feature.SERVER_IP_ADDRESSES);

@@ -93,13 +93,13 @@ final class HealthPolicyTest {
           slow servers go in rounds       |  8 | 5 SLOW 0-1                        | 5.9 SEVERE_DELAY 0, 7.0 SHED 1, 7.4 SEVERE_DELAY 1
           late server                     |  6 | 5 LATE 0                          | 7.0 SHED 0
           briefly late server             |  6 | 5 LATE 0, 6.75 NONE 0             | none
-          slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_50 0, 32.4 FULL 0
-          late again after its return     |  6 | 2 LATE 0, 5.5 NONE 0, 30 LATE 0, 32.75 NONE 0 | 4.0 SHED 0, 9.4 KEEP_50 0, 29.4 FULL 0, 32.0 SHED 0, 36.6 KEEP_75 0
+          slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_50 0, 52.3 FULL 0
+          late again after its return     |  6 | 2 LATE 0, 5.5 NONE 0, 30 LATE 0, 32.75 NONE 0 | 4.0 SHED 0, 9.4 KEEP_50 0, 32.0 SHED 0, 36.6 KEEP_27 0
           slow server releases nothing    |  6 | 5 STUCK 0                         | 7.0 SHED 0, 8.5 SHED_TIMEOUT 0
           all servers slow                |  6 | 5 SLOW 0-5                        | none
           all servers late                |  6 | 5 LATE 0-5                        | none
-          shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_67 0, 28.5 FULL 0
-          one after another becomes late  |  8 | 5 LATE 0, 15 LATE 1, 25 LATE 2, 35 SLOW 3 | 7.0 SHED 0, 17.0 SHED 1, 35.9 SEVERE_DELAY 3
+          shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_67 0, 39.6 FULL 0
+          one after another becomes late  |  8 | 5 LATE 0, 15 LATE 1, 25 SLOW 2, 35 SLOW 3 | 7.0 SHED 0, 17.0 SHED 1, 25.9 SEVERE_DELAY 2
           load saturates a third          | 12 | 5 SLOW 0-3                        | none
           long commit under a common load |  4 | 5 SLOW 0-3, 6 STALLED 0, 10 SLOW 0 | none
           stall under a common load       |  4 | 5 SLOW 0-3, 6 STALLED 0           | 16.0 LOG_STALL 0
