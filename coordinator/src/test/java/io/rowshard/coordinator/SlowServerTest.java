@@ -186,7 +186,9 @@ class SlowServerTest {
   }
 
   private static long countDelayedServers(ControlPlane cluster) {
-    return cluster.servers.stream().filter(server -> server.health.getMaxWriteLatencyMillis() > 150).count();
+    return cluster.servers.stream()
+        .filter(server -> server.health.getMaxWriteLatencyMillis() > 150)
+        .count();
   }
 
   private static List<Long> listRangeIds(ModelServer server) {

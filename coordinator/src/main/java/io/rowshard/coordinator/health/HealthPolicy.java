@@ -36,8 +36,8 @@ final class HealthPolicy {
   private static final int RECOVERING_FACTOR = 4;
 
   /**
-   * An eviction stalls its ranges for longer where all servers have longer delays, so a severe delay
-   * must first last this many times its limit.
+   * An eviction stalls its ranges for longer where all servers have longer delays, so a severe
+   * delay must first last this many times its limit.
    */
   private static final int RECOVERY_TO_SEVERE_RATIO = 3;
 
@@ -139,7 +139,9 @@ final class HealthPolicy {
                 member.observed.rangeCount() > 0
                     ? (long) (member.health.capacity().severeTimeouts() * slowTimeoutNanos)
                     : 0,
-            Math.max(slowTimeoutNanos / 2, RECOVERY_TO_SEVERE_RATIO * MILLISECONDS.toNanos(delayLimits.severeMillis()))),
+            Math.max(
+                slowTimeoutNanos / 2,
+                RECOVERY_TO_SEVERE_RATIO * MILLISECONDS.toNanos(delayLimits.severeMillis()))),
         // A planned move depends on its owner's speed, and an eviction does not.
         new Symptom(
             Cause.SHED_TIMEOUT,

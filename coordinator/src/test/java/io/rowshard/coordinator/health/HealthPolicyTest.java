@@ -99,7 +99,7 @@ final class HealthPolicyTest {
           all servers slow                |  6 | 5 SLOW 0-5                        | none
           all servers late                |  6 | 5 LATE 0-5                        | none
           shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_67 0, 39.6 FULL 0
-          one after another becomes late  |  8 | 5 LATE 0, 15 LATE 1, 25 SLOW 2, 35 SLOW 3 | 7.0 SHED 0, 17.0 SHED 1, 25.9 SEVERE_DELAY 2
+          one after another becomes late  |  8 | 5 LATE 0, 15 LATE 1, 25 SLOW 2, 35 SLOW 3 | 7.0 SHED 0, 17.0 SHED 1, 25.9 SEVERE_DELAY 2, 41.0 SEVERE_DELAY 3
           load saturates a third          | 12 | 5 SLOW 0-3                        | none
           long commit under a common load |  4 | 5 SLOW 0-3, 6 STALLED 0, 10 SLOW 0 | none
           stall under a common load       |  4 | 5 SLOW 0-3, 6 STALLED 0           | 16.0 LOG_STALL 0
