@@ -29,7 +29,7 @@ class RunDescriptorTest {
 
     RunDescriptor.writeTail(RUN, tail);
 
-    assertThat(tail.array()).isEqualTo(createExample().array());
+    assertThat(tail.flip()).isEqualTo(createExample());
     assertThat(RunDescriptor.parse(createExample())).isEqualTo(RUN);
   }
 
@@ -37,7 +37,8 @@ class RunDescriptorTest {
   void rejectsAFlippedBit(@ForAll @IntRange(max = 8 * DESCRIPTOR_BYTES - 1) int bitIndex)
       throws IOException {
     ByteBuffer block = createExample();
-    block.array()[OFFSET + bitIndex / 8] ^= (byte) (1 << bitIndex % 8);
+    int offset = OFFSET + bitIndex / 8;
+    block.put(offset, (byte) (block.get(offset) ^ (1 << (bitIndex % 8))));
 
     assertThat(RunDescriptor.parse(block)).isNull();
   }
@@ -67,7 +68,7 @@ class RunDescriptorTest {
   void refusesAnotherVersion() {
     ByteBuffer block = createExample().put(OFFSET + 19, (byte) 2);
     CRC32C checksum = new CRC32C();
-    checksum.update(block.array(), OFFSET, 20);
+    checksum.update(block.slice(OFFSET, 20));
     block.putInt(OFFSET + 20, (int) checksum.getValue());
 
     assertThatThrownBy(() -> RunDescriptor.parse(block))
