@@ -107,7 +107,7 @@ final class ClientCommandsTest {
 
   @Test
   void streamIsReadFromAStoredCursor() {
-    String[] read = {
+    Object[] read = {
       "stream",
       "read",
       table,

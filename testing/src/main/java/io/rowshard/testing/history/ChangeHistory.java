@@ -74,7 +74,7 @@ public final class ChangeHistory {
       String key = formatKey(change.getRowKey());
       if (change.getType() == Change.Type.RESET) {
         Range<String> keys = createInterval(change.getRowKey(), change.getEndKey());
-        deliveriesByKey.keySet().removeIf(keys::contains);
+        deliveriesByKey.keySet().removeIf(keys);
         resetCount++;
       } else {
         long coveredNanos = requireNonNullElse(coveredNanosByKey.get(key), NOT_COVERED);
