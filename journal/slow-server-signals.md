@@ -33,7 +33,9 @@ The figures are simulated: 30 servers in three racks, a group every 24 ms, and o
 | The same, without the servers that lose over 30% | 1.4 | 17 | 0.33 | 33 to 47 |
 
 The plan was to refuse a switch beyond the budget. A dead follower could then have cost a whole second, just where stalls are common. Each switch beyond the budget doubles the
-delay instead, which bounds the rate too. A replica still gets as long again as its peers took, because a spare would need that time.
+delay instead, which bounds the rate too. A replica still gets four times its peers' latency. With twice, as in the tables, the five busy servers of `SaturationScenarioTest` switched
+98 to 159 times in 30 s without a fault, instead of 14 to 33. The writes that fail after a restart of those servers do not depend on it: 472 to 817 with twice, 256 to 1,035 with four
+times, and 164 to 786 without any late switch, in eight seeds each. Each run had five to nine evictions.
 
 With an owner whose own packets were 200 ms late, the fixed delay switched three times before the first remote answer. A switch without any remote answer now counts as a
 sample of that latency, which leaves two.
@@ -66,6 +68,10 @@ A client that wrote to an evicted server waited for its own timer of 400 ms. Eve
 
 In `AnnouncedFailoverScenarioTest`, such a put takes under 160 ms and one location request. Forty changes of the map beside a server that is 130 ms late cost each client at most two.
 A client that gets no reply from any other server still waits 400 ms.
+
+`SlowServerScenarioTest` found two more waits, after the eviction of a server whose disk takes a second. That server applies a new map only after a sync, so it held map polls and
+credit requests for ranges that it had lost. Leaving a poll whose server lacks an announced change cut the highest latency from 3.9 s to 2.2 s. Treating a held request like a slow reply
+brought it under the test's limit of 2 s.
 
 ## Heartbeats
 

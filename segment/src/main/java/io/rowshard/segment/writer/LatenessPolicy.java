@@ -15,6 +15,7 @@ final class LatenessPolicy {
   private static final int BURST_COUNT = 4;
   private static final long REFILL_NANOS = SECONDS.toNanos(1);
   private static final int MAX_DOUBLING_COUNT = 16;
+  private static final int PEER_LATENCY_FACTOR = 3;
 
   /** The transfer time allowed for a backlog: 100 MB/s. */
   private static final int NANOS_PER_BYTE = 10;
@@ -50,8 +51,8 @@ final class LatenessPolicy {
   }
 
   /**
-   * Returns the age at which the pending replicas of a partly acknowledged call are late. They get
-   * at least as long again as their peers took, which is what a spare would need.
+   * Returns the age at which the pending replicas of a partly acknowledged call are late. They also
+   * get a multiple of their peers' latency, because a spare on equally busy servers gains nothing.
    */
   long getTimeoutNanos(ReplicatedCall call, long nowNanos) {
     long transferNanos = call.getBacklogBytes() * NANOS_PER_BYTE;
@@ -59,7 +60,8 @@ final class LatenessPolicy {
         call.getAcknowledgedCount() == 1
             ? getSoleTimeoutNanos(transferNanos, nowNanos)
             : getDelayNanos(nowNanos) + transferNanos;
-    return call.getLatencyNanos() + Math.max(delayNanos, call.getLatencyNanos());
+    return call.getLatencyNanos()
+        + Math.max(delayNanos, PEER_LATENCY_FACTOR * call.getLatencyNanos());
   }
 
   /**
