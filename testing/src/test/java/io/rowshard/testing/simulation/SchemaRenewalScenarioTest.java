@@ -47,9 +47,6 @@ final class SchemaRenewalScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A map request goes to a second server only after the first one's timeout",
-      withExceptions = MultipleFailuresError.class)
   void renewalAfterAnIdlePeriodDoesNotWaitForTheLastUsedServer() {
     var client = scenario.addClient("adapter", Duration.ofSeconds(30));
     scenario.simulation.await(client.get(TABLE, KEY));
@@ -62,8 +59,7 @@ final class SchemaRenewalScenarioTest {
     boolean isTimely = renewal.isDone();
 
     assertThat(scenario.simulation.await(renewal)).hasSize(1);
-    assertSoftly(
-        softly -> softly.assertThat(isTimely).as("the renewal has ended within 0.5 s").isTrue());
+    assertThat(isTimely).as("the renewal has ended within 0.5 s").isTrue();
   }
 
   @Test

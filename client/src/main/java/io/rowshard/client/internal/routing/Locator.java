@@ -66,6 +66,8 @@ public final class Locator {
   /** Whether the last fetch has failed, or its answer was too old for a waiter. */
   private boolean needsOtherSource;
 
+  private boolean isFetchFromLastUsedServer;
+
   private String lastFailure = "no server has answered";
   private long nextFetchNanos;
   private long minVersion;
@@ -366,6 +368,8 @@ public final class Locator {
     }
     if (fetch != null && fetch.isLongPoll()) {
       checkLongPoll(fetch, nowNanos);
+    } else if (fetch != null && isFetchFromLastUsedServer) {
+      checkLastUsedServer(fetch, nowNanos);
     }
     timer.runBy(Math.min(redirectFetchNanos, fetch == null ? getFetchDueNanos() : Long.MAX_VALUE));
   }
@@ -404,6 +408,18 @@ public final class Locator {
     }
   }
 
+  /** That server may have failed during an idle period, and the waiters need no particular one. */
+  private void checkLastUsedServer(MapFetch pending, long nowNanos) {
+    long dueNanos = pending.startNanos + context.tuning().lateNanos();
+    if (nowNanos < dueNanos) {
+      timer.runBy(dueNanos);
+    } else if (!pending.hasReceivedFrame()) {
+      channels.avoidServer(pending.channel.getAddress());
+      needsOtherSource = true;
+      endFetch(pending);
+    }
+  }
+
   private void startFetch() {
     GetMapRequest.Builder request =
         GetMapRequest.newBuilder().setRequireCurrent(waiters.needsCurrentMap());
@@ -429,6 +445,7 @@ public final class Locator {
             : channels.choosePreferred(findPreferredSource(), lastSource);
     replacedPollChannel = null;
     isFetchFromAnnouncer = hasAnnouncedChange && channel == announcer;
+    isFetchFromLastUsedServer = prefersLastUsedServer() && channel == channels.getLastUsedChannel();
     lastSource = channel.getAddress();
     MapFetch started =
         new MapFetch(
@@ -448,10 +465,14 @@ public final class Locator {
    * server of the last read or write, so that they do not depend on an unrelated one.
    */
   private @Nullable RpcChannel findPreferredSource() {
-    if (waiters.needsCurrentMap() && !needsOtherSource) {
+    if (prefersLastUsedServer()) {
       return channels.getLastUsedChannel();
     }
     return hasAnnouncedChange && !needsOtherSource ? announcer : replacedPollChannel;
+  }
+
+  private boolean prefersLastUsedServer() {
+    return waiters.needsCurrentMap() && !needsOtherSource;
   }
 
   private boolean hasOutdatedRoutes() {

@@ -56,6 +56,11 @@ final class MapFetch {
     return lastFrameNanos;
   }
 
+  /** Returns whether the server has sent anything since this request. */
+  boolean hasReceivedFrame() {
+    return channel.isOpen() && channel.getReceivedFrameCount() > Math.max(0, startFrameCount);
+  }
+
   /** Makes {@link #checkSilenceNanos} require a new frame, if it has had one. */
   void renewSilenceCheck() {
     if (channel.isOpen() && channel.getReceivedFrameCount() > startFrameCount) {
