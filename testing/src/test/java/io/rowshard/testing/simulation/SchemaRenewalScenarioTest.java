@@ -4,7 +4,6 @@ import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.protocol.Methods;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
@@ -12,8 +11,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The HBase adapter's calls wait for its schemas, which it reads as {@code listTables} does. */
 @ForEachSeed
