@@ -5,12 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes records in each row's order, and repeats them until they are saved or skipped. Confined to
@@ -48,7 +50,28 @@ final class WriteScheduler {
   private static final long INITIAL_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(10_000);
 
-  private record RowId(String table, ByteBuffer key) {}
+  /** Computes its hash once. */
+  private static final class RowId {
+    private final String table;
+    private final byte[] key;
+    private final int hash;
+
+    RowId(Mutation mutation) {
+      table = mutation.getTable();
+      key = mutation.getRowKey();
+      hash = Hashing.murmur3_32_fixed().hashBytes(key).asInt() ^ table.hashCode();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof RowId id && Arrays.equals(key, id.key) && table.equals(id.table);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
 
   private static final class RowQueue {
     final RowId id;
@@ -86,8 +109,7 @@ final class WriteScheduler {
   }
 
   void addRecord(SinkRecord record, Mutation mutation) {
-    RowId id = new RowId(mutation.getTable(), ByteBuffer.wrap(mutation.getRowKey()));
-    RowQueue row = rows.computeIfAbsent(id, RowQueue::new);
+    RowQueue row = rows.computeIfAbsent(new RowId(mutation), RowQueue::new);
     PendingRecord pending = new PendingRecord(record, mutation);
     pendingBytes += pending.sizeBytes;
     row.unsent.add(pending);

@@ -173,6 +173,8 @@ final class SinkBenchmark {
             cluster.getBootstrapServers(),
             workload.name(),
             "tasks.max=" + taskCount,
+            "consumer.override.receive.buffer.bytes=-1",
+            "consumer.override.max.partition.fetch.bytes=4194304",
             "rowshard.table=" + table,
             "rowshard.operation=" + (workload == Workload.INCREMENT ? "increment" : "put"),
             "rowshard.exactly.once=" + (workload != Workload.PUT));
