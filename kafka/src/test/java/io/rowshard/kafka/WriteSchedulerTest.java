@@ -107,7 +107,9 @@ final class WriteSchedulerTest {
                   TEMPORARY_CODES.get(random.nextInt(TEMPORARY_CODES.size()))));
         }
       }
-      scheduler.processOutcomes();
+      if (random.nextInt(4) == 0) { // Several outcomes can arrive between two calls.
+        scheduler.processOutcomes();
+      }
     }
 
     int getCommittableOffset() {
