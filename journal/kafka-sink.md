@@ -34,6 +34,24 @@ The connector's name is not a part, because a renamed connector reads the topic 
 - An exception from `preCommit` rewinds the consumer and does not stop the task. The task keeps it for the next `put`.
 - An idle task gets no `put` until the next commit, so retries need `context.timeout`.
 
+## Tests
+
+A seeded model runs several owners of one partition against failing writes. It fails if keyed writes are pipelined. At first it passed with a scheduler that repeated only the failed puts, because the model
+handled each outcome before the next arrived. It now lets outcomes accumulate, and catches that too.
+
+## Speed
+
+The target is 80% of the Java client's rows/s. Each figure is the ratio of one round, for one task against one client and 500,000 rows. The load average was 50 to 70 on 32 cores, so the steps are within the noise of each other.
+
+| Step | Puts without keys | Increments | Puts with keys |
+|---|---|---|---|
+| First version | 0.77, 0.69, 0.78 | | |
+| The consumer gets the system's socket buffer and fetches of 4 MiB | 0.85, 0.76, 0.79 | 0.82, 0.84, 0.86 | 0.78, 0.74, 0.81 |
+| A pending row's hash is computed once | 0.89, 0.83, 0.99 | 0.81, 0.90, 0.84 | 0.77, 0.70; the run was ended before its third round |
+
+Runs of 150,000 rows last about a second, and gave 0.53 to 0.65 for puts and 0.67 to 0.87 for increments with the first version.
+Of 137 samples of the task's thread, Connect's conversion had 66, the consumer 20, and the sink 49, of which 20 were in the map of pending rows. So two thirds of the limiting thread is work that the Java client does not have.
+
 ## Exports in parts
 
 Parts that divide the current range map overlap or leave gaps if a range splits between their starts. So a row's part may depend only on its key and on the flags.
