@@ -165,7 +165,7 @@ final class ClientCommandsTest {
     assertFailure(run("table", "create", table), 1, table);
     assertFailure(run("table", "drop", table), 2, "--yes");
     assertFailure(run("drain", "127.0.0.1:1"), 1, "no server at 127.0.0.1:1");
-    assertFailure(run("drain"), 2, "either HOST:PORT or --rack");
+    assertFailure(run("drain"), 2, "one of HOST:PORT, --rack and --machine");
     assertFailure(run("undrain", "--rack", "absent"), 2, "No server has rack='absent'");
     assertFailure(run("status", "--timeout", "soon"), 2, "'soon'");
   }
