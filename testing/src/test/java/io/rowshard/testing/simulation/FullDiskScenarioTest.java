@@ -103,6 +103,28 @@ final class FullDiskScenarioTest {
   }
 
   @Test
+  void replayWithoutSpaceForItsFirstFlushIsReadableAfterRestarts() throws IOException {
+    scenario.save(createIncrement(1));
+    simulation.runFor(Duration.ofSeconds(3));
+    scenario.save(createIncrement(10));
+    Node owner = scenario.getOwner();
+    owner.kill();
+    owner.start();
+    scenario.save(createIncrement(100));
+    fillDisk(scenario.findOtherServer(), /* capacityBytes= */ 64 << 20, /* freeBytes= */ 100_000);
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(scenario.getRange().getManifest().hasUnflushedReplay()).isTrue();
+
+    for (int restartIndex = 0; restartIndex < 4; restartIndex++) {
+      servers.forEach(Node::kill);
+      servers.forEach(Node::start);
+
+      assertThat(scenario.readRow().getLong("count")).isEqualTo(111);
+      assertClusterIsFull();
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Metadata does not show that the last group has committed, so reads await the flush",
       withExceptions = MultipleFailuresError.class)

@@ -84,8 +84,26 @@ final class PendingCopyScenarioTest {
   @Test
   void windowOfLostCopiesHasNoStart() {
     growLog();
+
+    verifyWindowHasNoStartAfterLoss(getLogManifest());
+  }
+
+  /** The manifest of the successor replaces the one that has recorded the copies. */
+  @Test
+  void windowOfLostCopiesHasNoStartAfterAnOpenWithoutAFlush() {
+    growLog();
+    verifyPuts();
+    simulation.runFor(Duration.ofSeconds(2));
+    LogManifest closedLog = getLogManifest();
+    scenario.crashOwner();
+    assertThat(scenario.getRange().getManifest().hasUnflushedReplay()).isTrue();
+
+    verifyWindowHasNoStartAfterLoss(closedLog);
+  }
+
+  private void verifyWindowHasNoStartAfterLoss(LogManifest log) {
     Set<Long> segmentIds =
-        getLogManifest().getSegmentsList().stream()
+        log.getSegmentsList().stream()
             .filter(SegmentInfo::getSealed)
             .map(SegmentInfo::getFileId)
             .collect(toSet());
