@@ -17,6 +17,9 @@ request's clock when its loop read the request, so it missed exactly the time in
 The requests that follow a stall are taken to have arrived evenly during it. `DelayMonitorTest` compares the estimate with the true waits in the simulator, at 20% to 90% of
 withheld CPU: the p99 is within 25%, and the CPU pressure within 12 points. The same timer on the idle heartbeat thread gives the CPU pressure.
 
+In one run of four real servers, one was stopped for a third of the time. `status` gave it a pressure of 36% and a p99 of 156 ms, against 2-3% and 13 ms for the others.
+Its clients measured 119 ms beyond their linger, of which the server may use 33 ms.
+
 The estimate misses packets that a starved machine drops below its sockets. The heartbeat's round trip and the followers' lags include those.
 
 ## Followers
