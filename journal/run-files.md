@@ -54,6 +54,21 @@ it is then repaired from the other two.
 | No sample of rows unless the range has a run of format 3 | The footer's other work | 1.8 | 1.1 |
 | Those four together | All except the compilers | 112.7 | 108.2 |
 
+All five changes alone on commit `72060568`, against that commit, in three pairs without a profiler:
+
+| Figure | Before | After |
+|---|---|---|
+| Rows per server CPU second | 9,367; 8,991; 9,050 | 10,551; 9,963; 9,599 |
+| µs per row without the compilers | 96.5; 99.2; 103.1 | 85.3; 89.1; 94.2 |
+| Of those, the replica and deletion threads | 14.4; 13.5; 13.7 | 6.6; 6.9; 7.3 |
+| Write p99, ms, on the overloaded machine | 12; 379; 46 | 14; 377; 65 |
+| MB of runs at the end | 446; 442; 442 | 457; 454; 442 |
+
+**The gain costs disk space.** Descriptors and padding add about 2% to these small runs. Each server's recycled files took 4 to 5 MB under load, which is 3% here, and 14 to 18 MB just after it.
+Neither grows with the stored data: a run above 4 MiB gains at most one block, and the recycled files are limited to 256 MiB and 30 s.
+
+Real power cuts of loop devices lost nothing on ext4, XFS and Btrfs, in four runs with 92 cuts. About half followed the rename of a recycled file.
+
 ## Larger flushes
 
 | Twice the `max-log-size` | Result |
