@@ -65,6 +65,10 @@ public final class Assigner {
     return movingRanges.size();
   }
 
+  Set<Range> getMovingRanges() {
+    return movingRanges;
+  }
+
   /** Returns the servers that are eligible for a range, fewest ranges first. */
   List<Server> listHealthyServers() {
     return listServers(this::isHealthy);

@@ -31,6 +31,9 @@ public final class Balancer {
   /** Further moves would only wait for the flushes of these, and be decided too early. */
   private static final int MAX_SHEDDING_MOVE_COUNT = 2 * MAX_OUTGOING_MOVE_COUNT;
 
+  /** Shedding runs at each tick, so it models only this many of the servers with fewest ranges. */
+  private static final int MAX_SHEDDING_TARGET_COUNT = 32;
+
   private static final int MIN_INCOMING_RANGE_COUNT = 2;
   private static final int MAX_INCOMING_RANGE_COUNT = 64;
   private static final int MAX_MOVE_COUNT = 1024;
@@ -77,7 +80,7 @@ public final class Balancer {
     }
     mergePlanner.colocateNeighbors();
     List<Server> servers = listParticipants();
-    CostModel model = new CostModel(servers, metadata.getServers());
+    CostModel model = new CostModel(servers, assigner.getMovingRanges());
     Predicate<Server> canSend = server -> server.outgoingMoveCount < MAX_OUTGOING_MOVE_COUNT;
     boolean hasMoved = !hasStarted && moveRanges(model, canSend, /* hasStarted= */ false);
     if (hasStarted || hasMoved) {
@@ -93,10 +96,13 @@ public final class Balancer {
   public void shedLoad() {
     List<Server> sources = metadata.getServers().stream().filter(Balancer::mustShed).toList();
     if (!sources.isEmpty()) {
-      List<Server> servers = new ArrayList<>(listParticipants());
-      servers.addAll(sources);
+      List<Server> servers = new ArrayList<>(sources);
+      listParticipants().stream()
+          .filter(server -> !server.isAtRangeCountLimit())
+          .limit(MAX_SHEDDING_TARGET_COUNT)
+          .forEach(servers::add);
       moveRanges(
-          new CostModel(servers, metadata.getServers()),
+          new CostModel(servers, assigner.getMovingRanges()),
           Balancer::mustShed,
           /* hasStarted= */ true);
     }

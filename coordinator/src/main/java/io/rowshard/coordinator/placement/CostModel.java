@@ -88,14 +88,20 @@ final class CostModel {
   /** The amount that counts as a usage of 1, by resource. */
   private final double[] units = new double[Resource.ALL.length];
 
-  /** Models {@code participants}, and the moves to them from any of {@code servers}. */
-  CostModel(List<Server> participants, Collection<Server> servers) {
-    participants.forEach(server -> accounts.put(server, new Account(server)));
+  /** Models {@code servers} as they will be once {@code movingRanges} have moved. */
+  CostModel(List<Server> servers, Collection<Range> movingRanges) {
     for (Server server : servers) {
-      Account ownerAccount = accounts.get(server);
+      Account account = new Account(server);
+      accounts.put(server, account);
       for (Range range : server.getRanges()) {
-        Account account =
-            range.request instanceof Range.Move move ? accounts.get(move.target()) : ownerAccount;
+        if (!(range.request instanceof Range.Move)) {
+          account.addRange(range, 1);
+        }
+      }
+    }
+    for (Range range : movingRanges) {
+      if (range.request instanceof Range.Move move) {
+        Account account = accounts.get(move.target());
         if (account != null) {
           account.addRange(range, 1);
         }
