@@ -10,7 +10,8 @@ package io.rowshard.coordinator.health;
  * @param share from 0 to 1, as a share of a healthy server's load
  * @param delayScore from 0 to 1
  * @param isShedding whether {@code share} has fallen since {@code delayScore} was last 0
- * @param severeTimeouts for how long the delay has been severe without interruption
+ * @param severeTimeouts for how much longer the delay has been severe than merely high, since it was
+ *     last normal
  */
 public record Capacity(double share, double delayScore, boolean isShedding, double severeTimeouts) {
   static final Capacity FULL = new Capacity(1, 0, false, 0);
@@ -35,7 +36,7 @@ public record Capacity(double share, double delayScore, boolean isShedding, doub
         Math.max(0, share - lostShare),
         Math.min(1, score),
         isShedding || lostShare > 0,
-        isSevere ? severeTimeouts + elapsedTimeouts : 0);
+        Math.max(0, severeTimeouts + (isSevere ? elapsedTimeouts : -elapsedTimeouts)));
   }
 
   /** The score falls at half the rate, so a server that is slow half the time is found too. */
