@@ -1,4 +1,4 @@
-# Ranges move in vain if reads hang on two servers and fail on all others (open)
+# Ranges move in vain if reads hang on two servers and fail on all others
 
 **Found by** a model-run test of the core. Disk reads hung on two of five servers and returned `EIO` on three. Writes worked.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `OpenFailurePolicy.isAffectedByWideStall` needs three stalled servers, and a read error is no stall.
 
-**Fix.** None was attempted, for lack of time to test one. Counting the servers with unreadable ranges there may suffice.
+**Fix.** An open range does not move to a server that has unreadable ranges itself.
 
-**Test.** `FailureDetectionTest.unreadableRangesStayWhileTwoServersAreStalledAndAllOthersFailReads`, marked `@ExpectedToFail`.
+**Test.** `FailureDetectionTest.unreadableRangesStayWhileTwoServersAreStalledAndAllOthersFailReads`.

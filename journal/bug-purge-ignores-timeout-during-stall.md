@@ -12,5 +12,5 @@ Backups and restores, the other commands that extend their deadline, count copie
 
 **Test.** `PurgeScenarioTest.purgeTimesOutWhileAllServersAreStalled`. The wait for compactions has no test of its own.
 
-**Open.** A model-run test of this fix exhausted the inodes of one of three servers. A flush that a holder refuses is no stall, so the purge still outlasts `--timeout`.
-No fix was built; `RangePurger.isPurging` would need to know that a flush is failing. `purgeTimesOutWhileAHolderRefusesAllFlushes` is expected to fail.
+**A second case.** A model-run test of this fix exhausted the inodes of one of three servers. A flush that a holder refuses is no stall, so the purge still outlasted `--timeout`.
+Now a purge is no progress while every flush has failed for an RPC timeout, whatever the cause. The test is `purgeTimesOutWhileAHolderRefusesAllFlushes`.

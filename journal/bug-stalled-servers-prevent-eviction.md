@@ -1,4 +1,4 @@
-# Two stalled servers without ranges prevent the eviction of a third (open)
+# Two stalled servers without ranges prevent the eviction of a third
 
 **Found by** a model-run review of the coordinator, from reading.
 
@@ -9,6 +9,7 @@
 **Attempt.** Counting only the stalled servers with ranges passed the test, but made another case worse. With the disks of a run's three holders hung
 one after another, it evicted their owner, no server could open the range, and puts failed in 6 of 6 seeds. Without the change, the owner's log
 avoided those disks and saved the puts in 5 of 6. In the sixth, every spare that it tried had a hung replica, and a put timed out.
-A fix must know whether the stalled servers hold all replicas of one of the owner's files, which the policy does not observe.
 
-**Test.** `StalledServersScenarioTest.ownerIsEvictedBesideTwoStalledServers`, expected to fail. `ownerIsEvictedBesideOneStalledServer` is its control.
+**Fix.** Only stalled servers with ranges count against the budget. If the others would exceed it, an owner is evicted only if each of its runs has a holder that is not stalled.
+
+**Tests.** `StalledServersScenarioTest.ownerIsEvictedBesideTwoStalledServers` and `ownerStaysWhileAllHoldersOfItsRunAreStalled`.

@@ -43,6 +43,17 @@ class SlowServerTest {
   }
 
   @Test
+  void onePauseThatTwoReportsShowMovesNoRange() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    for (int round = 0; round < 20; round++) {
+      runWithDelays(cluster, 2 * TICK_SECONDS, (index, rangeCount) -> index == 0 ? 900 : 10);
+      runWithDelays(cluster, 5, (index, rangeCount) -> 10);
+      cluster.runForSeconds(0.013);
+    }
+    assertThat(cluster.getCount("evictions") + cluster.getCount("moves")).isZero();
+  }
+
+  @Test
   void overloadedServerShedsOnlyWhatItMust() {
     ControlPlane cluster = new ControlPlane(6, 120);
     runWithDelays(cluster, 15, (index, rangeCount) -> index == 0 && rangeCount > 16 ? 200 : 10);

@@ -130,6 +130,7 @@ public final class FailureDetector {
             heartbeat.getLoopDelayMillis(),
             heartbeat.getDiskDelayMillis(),
             heartbeat.getRoundTripMillis());
+    contact.lastDelayMillis = delayMillis;
     contact.meanDelayMillis += (delayMillis - contact.meanDelayMillis) * DELAY_SAMPLE_WEIGHT;
     if (delayMillis >= contact.peakDelayMillis
         || nowNanos - contact.peakNanos

@@ -108,6 +108,7 @@ public final class HealthMonitor {
         contact.heartbeat.getReplicas().getBlockedByOtherRacks(),
         contact.heartbeat.getReplicas().getDiskFaulty(),
         contact.peakDelayMillis,
+        contact.lastDelayMillis,
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),
         moveStallNanos,

@@ -39,7 +39,10 @@ final class HealthPolicy {
    * An eviction stalls its ranges for longer where all servers have longer delays, so a severe
    * delay must first last this many times its limit.
    */
-  private static final int RECOVERY_TO_SEVERE_RATIO = 3;
+  private static final int RECOVERY_TO_SEVERE_RATIO = 2;
+
+  /** In slow timeouts. By default it just exceeds the two reports in which one pause can appear. */
+  private static final double SEVERE_TIMEOUTS = 1.0 / 3;
 
   /** A server that has lost its whole capacity has this many further quarantines. */
   private static final int LOST_CAPACITY_QUARANTINES = 2;
@@ -140,7 +143,7 @@ final class HealthPolicy {
                     ? (long) (member.health.capacity().severeTimeouts() * slowTimeoutNanos)
                     : 0,
             Math.max(
-                slowTimeoutNanos / 2,
+                (long) (SEVERE_TIMEOUTS * (double) slowTimeoutNanos),
                 RECOVERY_TO_SEVERE_RATIO * MILLISECONDS.toNanos(delayLimits.severeMillis()))),
         // A planned move depends on its owner's speed, and an eviction does not.
         new Symptom(
@@ -194,7 +197,7 @@ final class HealthPolicy {
               mayShed && !member.observed.leaving()
                   ? (double) member.observed.delayMillis() / delayLimits.highMillis()
                   : 0,
-              member.observed.delayMillis() > delayLimits.severeMillis());
+              member.observed.lastDelayMillis() > delayLimits.severeMillis());
     } else {
       next = previous.addNormalDelay(elapsedTimeouts);
       if (!previous.isSlow() && previous.share() < 1 && nowNanos >= quarantine.endNanos()) {

@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
  * @param blockedByOtherRacks whether its log lacks a working server in any other rack
  * @param diskFaulty whether its own disk hangs or fails
  * @param delayMillis its highest recent delay of a write, a timer, a sync or a heartbeat
+ * @param lastDelayMillis the same in its last heartbeat alone
  * @param moveStallNanos for how long its requested moves have made too little progress, or 0
  * @param leaving whether an operator has asked it to give up its ranges
  * @param decommissioned whether it has given up all its ranges and replicas
@@ -36,6 +37,7 @@ record Observation(
     boolean blockedByOtherRacks,
     boolean diskFaulty,
     int delayMillis,
+    int lastDelayMillis,
     double rowsPerSecond,
     int rangeCount,
     long moveStallNanos,

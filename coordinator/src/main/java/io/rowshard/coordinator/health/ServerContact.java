@@ -23,6 +23,7 @@ public final class ServerContact {
 
   long peakNanos;
 
+  int lastDelayMillis;
   double meanDelayMillis;
 
   boolean isLogStalled;

@@ -73,7 +73,7 @@ final class HealthPolicyTest {
           pause before a crash            | 12 | 5 PAUSED 1, 5.5 DEAD 0            | 5.5 CRASH 0, 5.6 SILENCE 1
           pause during recoveries         | 12 | 5 DEAD 0, 6 PAUSED 1              | 5.0 CRASH 0, 12.0 SILENCE 1
           stall during recoveries         | 12 | 5 DEAD 0, 6 STALLED 1             | 5.0 CRASH 0, 12.0 LOG_STALL 1
-          slow during recoveries          | 12 | 5 DEAD 0, 6 SLOW 1, 9 NONE 1      | 5.0 CRASH 0
+          slow during recoveries          | 12 | 5 DEAD 0, 6 SLOW 1, 8.5 NONE 1    | 5.0 CRASH 0
           pause after recoveries          | 12 | 5 DEAD 0, 15 PAUSED 1             | 5.0 CRASH 0, 15.6 SILENCE 1
           pause of a slow server          |  6 | 4 LATE 0, 5 PAUSED 0              | 5.6 SILENCE 0
           coordinator cut off             |  6 | 5 PARTITIONED 0-5, 40 NONE 0-5    | none
@@ -88,9 +88,9 @@ final class HealthPolicyTest {
           all logs stalled                |  6 | 5 STALLED 0-5                     | none
           stall behind a silent follower  |  6 | 5 PAUSED 0, 5 STALLED 1, 7 NONE 1 | 5.6 SILENCE 0
           many stalled logs               | 20 | 5 STALLED 0-3                     | 6.5 LOG_STALL 0 1, 8.0 LOG_STALL 2 3
-          slow server                     |  6 | 5 SLOW 0                          | 5.9 SEVERE_DELAY 0
-          briefly slow server             |  6 | 5 SLOW 0, 5.75 NONE 0             | none
-          slow servers go in rounds       |  8 | 5 SLOW 0-1                        | 5.9 SEVERE_DELAY 0, 7.0 SHED 1, 7.4 SEVERE_DELAY 1
+          slow server                     |  6 | 5 SLOW 0                          | 5.6 SEVERE_DELAY 0
+          briefly slow server             |  6 | 5 SLOW 0, 5.625 NONE 0             | none
+          slow servers go in rounds       |  8 | 5 SLOW 0-1                        | 5.6 SEVERE_DELAY 0, 7.0 SHED 1, 7.1 SEVERE_DELAY 1
           late server                     |  6 | 5 LATE 0                          | 7.0 SHED 0
           briefly late server             |  6 | 5 LATE 0, 6.75 NONE 0             | none
           slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_50 0, 52.3 FULL 0
@@ -99,7 +99,7 @@ final class HealthPolicyTest {
           all servers slow                |  6 | 5 SLOW 0-5                        | none
           all servers late                |  6 | 5 LATE 0-5                        | none
           shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_67 0, 39.6 FULL 0
-          one after another becomes late  |  8 | 5 LATE 0, 15 LATE 1, 25 SLOW 2, 35 SLOW 3 | 7.0 SHED 0, 17.0 SHED 1, 25.9 SEVERE_DELAY 2, 41.0 SEVERE_DELAY 3
+          one after another becomes late  |  8 | 5 LATE 0, 15 LATE 1, 25 SLOW 2, 35 SLOW 3 | 7.0 SHED 0, 17.0 SHED 1, 25.6 SEVERE_DELAY 2, 40.8 SEVERE_DELAY 3
           load saturates a third          | 12 | 5 SLOW 0-3                        | none
           long commit under a common load |  4 | 5 SLOW 0-3, 6 STALLED 0, 10 SLOW 0 | none
           stall under a common load       |  4 | 5 SLOW 0-3, 6 STALLED 0           | 16.0 LOG_STALL 0
@@ -125,7 +125,7 @@ final class HealthPolicyTest {
           three machines of eight         | 32 by 4 | 5 DEAD 0-11                  | 15.0 CRASH 0 1 2 3 4 5 6 7 8 9 10 11
           two machines of four            | 16 by 4 | 5 DEAD 0-7                   | none
           machine stalls                  | 16 by 4 | 5 STALLED 0-3                | 6.5 LOG_STALL 0 1 2 3
-          machine is slow                 | 16 by 4 | 5 SLOW 0-3                   | 5.9 SEVERE_DELAY 0 1 2 3
+          machine is slow                 | 16 by 4 | 5 SLOW 0-3                   | 5.6 SEVERE_DELAY 0 1 2 3
           machine and a server of its rack | 24/3 by 4 | 5 DEAD 0-3, 6 PAUSED 4    | 5.0 CRASH 0 1 2 3, 6.6 SILENCE 4
           two racks cannot use each other |  8/2 | 5 BLOCKED 0-7, 6 NONE 0-3       | 5.0 UNUSABLE_RACK 4 5 6 7
           half of a rack is blocked       |  8/2 | 5 BLOCKED 0-1, 6 NONE 0-1       | none
@@ -297,6 +297,7 @@ final class HealthPolicyTest {
           symptom == Symptom.BLOCKED,
           symptom == Symptom.HUNG,
           delayMillis,
+          /* lastDelayMillis= */ delayMillis,
           symptom == Symptom.BUSY ? 50_000 : 50 * rangeCount,
           rangeCount,
           symptom == Symptom.STUCK && shedMillis > 0
