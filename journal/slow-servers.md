@@ -19,9 +19,17 @@ The code did not shrink. The rules for outages and for an unusable rack remain, 
 
 ## Eight processes on one machine
 
-One server is paused for 20 to 250 ms at a time, for 60 s. Each figure is one run on a shared machine with 32 cores and a load average of 30 to 80.
+One server is paused for 20 to 250 ms at a time, for 60 s. Each figure is one run on a shared machine with 32 cores.
 
-RESULTS
+| The server may run | Before: p99 under 150 ms after; longest stall | Now | Longest stall, s, by load average | Action |
+|---|---|---|---|---|
+| 5% of the time | 22 s; 8.0 and 15.5 s | 3 to 4 s | 1.8 at 30; 2.4 at 79; 2.1 at 88; 2.6 to 2.9 above 100 | Eviction |
+| 7 to 11% | Never; 1.3 s | 2 to 3 s | 1.5 at 50; 0.8 at 75; 2.1 at 141 | Eviction |
+| 50% | Never; 0.3 s | 5 to 6 s | 0.3 at 51; 0.5 at 63 and 124 | Planned moves |
+
+The run at 79 had three later seconds above 150 ms, when the server had no ranges. The runs above 100 have the final severe timeout of 0.7 s, and the others 1 s.
+**The limit of 2 s for the longest stall was missed in all but one of the harshest runs.** In a traced run, the first severe report came about 0.8 s after the first pause, because the starved loop builds it.
+The timeout then passes, and the recovery takes 0.5 to 1 s on the crowded machine. A shorter timeout would evict a server for one pause, which two reports can show.
 
 ## The limits, from a trace of 300 machines
 

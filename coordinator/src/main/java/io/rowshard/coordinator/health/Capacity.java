@@ -10,8 +10,8 @@ package io.rowshard.coordinator.health;
  * @param share from 0 to 1, as a share of a healthy server's load
  * @param delayScore from 0 to 1
  * @param isShedding whether {@code share} has fallen since {@code delayScore} was last 0
- * @param severeTimeouts for how much longer the delay has been severe than merely high, since it was
- *     last normal
+ * @param severeTimeouts for how much longer the delay has been severe than merely high, since it
+ *     was last normal
  */
 public record Capacity(double share, double delayScore, boolean isShedding, double severeTimeouts) {
   static final Capacity FULL = new Capacity(1, 0, false, 0);
