@@ -40,6 +40,9 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   private @Nullable Handshake peer;
   private boolean verified;
 
+  /** Kept apart from {@link #peer}, which each request would otherwise load. */
+  private @Nullable PeerIdentity impersonatedClient;
+
   /** Whether only the node whose own address is {@link #target} may answer. */
   private boolean expectsNode;
 
@@ -147,6 +150,11 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   private void handleHandshake(Handshake handshake) throws IOException {
     String mismatch = findMismatch(handshake);
     peer = handshake;
+    impersonatedClient =
+        !handshake.getImpersonatedClient().isEmpty()
+                && transport.getPeerIdentity().role().includes(PeerIdentity.Role.ADMIN)
+            ? new PeerIdentity(PeerIdentity.Role.CLIENT, handshake.getImpersonatedClient())
+            : null;
     verified = mismatch == null && !network.isOtherNode(handshake);
     if (target != null) {
       if (mismatch != null) {
@@ -235,11 +243,7 @@ final class VerifiedConnection implements Connection, Connection.Handler {
 
   @Override
   public PeerIdentity getPeerIdentity() {
-    PeerIdentity certified = transport.getPeerIdentity();
-    String impersonated = peer == null ? "" : peer.getImpersonatedClient();
-    return !impersonated.isEmpty() && certified.role().includes(PeerIdentity.Role.ADMIN)
-        ? new PeerIdentity(PeerIdentity.Role.CLIENT, impersonated)
-        : certified;
+    return impersonatedClient != null ? impersonatedClient : transport.getPeerIdentity();
   }
 
   @Override
