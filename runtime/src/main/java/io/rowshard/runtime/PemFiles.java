@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads certificates and private keys in PEM format. */
 public final class PemFiles {
@@ -47,6 +48,12 @@ public final class PemFiles {
   /** Reads the unencrypted PKCS #8 key that belongs to {@code certificate}. */
   public static PrivateKey readPrivateKey(Path file, X509Certificate certificate)
       throws IOException {
+    return readPrivateKey(file, certificate, /* knownKey= */ null);
+  }
+
+  /** {@code knownKey} belongs to {@code certificate}, so it needs no costly test signature. */
+  static PrivateKey readPrivateKey(
+      Path file, X509Certificate certificate, @Nullable PrivateKey knownKey) throws IOException {
     Matcher matcher = PRIVATE_KEY.matcher(Files.readString(file, ISO_8859_1));
     if (!matcher.find()) {
       throw new IOException(file + " holds no unencrypted PKCS #8 key (BEGIN PRIVATE KEY)");
@@ -56,7 +63,7 @@ public final class PemFiles {
       byte[] encoded = Base64.getMimeDecoder().decode(matcher.group(1));
       PrivateKey key =
           KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
-      if (!isKeyPair(key, certificate.getPublicKey())) {
+      if (!key.equals(knownKey) && !isKeyPair(key, certificate.getPublicKey())) {
         throw new IOException(
             file
                 + " is not the key of certificate '"

@@ -42,7 +42,7 @@ public final class TlsCredentials {
   private static final Logger LOG = LoggerFactory.getLogger(TlsCredentials.class);
 
   private interface Loader {
-    TlsMaterial loadMaterial() throws IOException;
+    TlsMaterial loadMaterial(@Nullable TlsMaterial previous) throws IOException;
   }
 
   private final Loader loader;
@@ -52,7 +52,7 @@ public final class TlsCredentials {
 
   private TlsCredentials(Loader loader) throws IOException {
     this.loader = loader;
-    material = loader.loadMaterial();
+    material = loader.loadMaterial(null);
   }
 
   /** Reads the PEM files {@code ca.crt}, {@code tls.crt} and {@code tls.key} of a directory. */
@@ -66,7 +66,8 @@ public final class TlsCredentials {
   /** Reads three PEM files; the key is unencrypted PKCS #8. */
   public static TlsCredentials load(Path authorityFile, Path certificateFile, Path keyFile)
       throws IOException {
-    return new TlsCredentials(() -> TlsMaterial.load(authorityFile, certificateFile, keyFile));
+    return new TlsCredentials(
+        previous -> TlsMaterial.load(authorityFile, certificateFile, keyFile, previous));
   }
 
   /**
@@ -76,8 +77,8 @@ public final class TlsCredentials {
   public synchronized void reloadFiles() {
     lastReloadNanos.set(System.nanoTime());
     try {
-      TlsMaterial loaded = loader.loadMaterial();
-      if (!loaded.hasSameCertificates(material)) {
+      TlsMaterial loaded = loader.loadMaterial(material);
+      if (loaded != material) {
         loaded.verify(getIdentity().role());
         material = loaded;
         LOG.info("Reloaded the TLS files: name={} expiry={}", getIdentity().name(), getExpiry());

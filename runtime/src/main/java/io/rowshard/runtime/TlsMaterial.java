@@ -74,8 +74,9 @@ final class TlsMaterial {
     return store;
   }
 
-  /** Reads three PEM files; the key is unencrypted PKCS #8. */
-  static TlsMaterial load(Path authorityFile, Path certificateFile, Path keyFile)
+  /** Reads three PEM files, and returns {@code previous} if their certificates are unchanged. */
+  static TlsMaterial load(
+      Path authorityFile, Path certificateFile, Path keyFile, @Nullable TlsMaterial previous)
       throws IOException {
     for (Path file : List.of(authorityFile, certificateFile, keyFile)) {
       if (!Files.isReadable(file)) {
@@ -83,11 +84,15 @@ final class TlsMaterial {
       }
     }
     List<X509Certificate> chain = PemFiles.readCertificates(certificateFile);
+    List<X509Certificate> authorities = PemFiles.readCertificates(authorityFile);
+    TlsMaterial unchanged =
+        previous != null && previous.chain.equals(chain) && previous.authorities.equals(authorities)
+            ? previous
+            : null;
+    PrivateKey key =
+        PemFiles.readPrivateKey(keyFile, chain.get(0), unchanged == null ? null : unchanged.key);
     try {
-      return new TlsMaterial(
-          PemFiles.readCertificates(authorityFile),
-          chain,
-          PemFiles.readPrivateKey(keyFile, chain.get(0)));
+      return unchanged != null ? unchanged : new TlsMaterial(authorities, chain, key);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use " + certificateFile + ": " + e.getMessage(), e);
     }
@@ -108,10 +113,6 @@ final class TlsMaterial {
         .map(authority -> authority.getNotAfter().toInstant())
         .max(Instant::compareTo)
         .orElse(expiry);
-  }
-
-  boolean hasSameCertificates(TlsMaterial other) {
-    return chain.equals(other.chain) && authorities.equals(other.authorities);
   }
 
   ChainValidator getChainValidator() {
