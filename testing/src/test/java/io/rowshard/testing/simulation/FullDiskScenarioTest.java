@@ -413,7 +413,7 @@ final class FullDiskScenarioTest {
       withExceptions = MultipleFailuresError.class)
   void writesSucceedWhileSnapshotsRepairTheirSharedRuns() throws IOException {
     writeRuns(6);
-    for (int index = 0; index < 14; index++) {
+    for (int index = 0; index < 28; index++) {
       simulation.await(scenario.getAdmin().createSnapshot("snapshot-" + index, List.of(TABLE)));
     }
     Node holder = scenario.findOtherServer();
