@@ -85,6 +85,28 @@ final class MetadataBudgetTest {
     assertThat(full.servers.get(0).lastHeartbeat.getRunBudget()).isGreaterThanOrEqualTo(128);
   }
 
+  @Test
+  void defaultMemoryAlsoHoldsTheMostChangeFilesOfFleetRanges() {
+    ControlPlane full = createScaledCluster(1536, 200);
+    full.runCommand(AdminRequests.createTable("fleet", 60_000 / SCALE));
+
+    ClusterStatus status = full.getStatus();
+    Random random = new Random(1);
+    for (ModelServer server : full.servers) {
+      MatureRuns runs = new MatureRuns(server, status, random);
+      runs.fillRanges();
+      runs.fillChanges();
+    }
+    full.runForSeconds(2);
+
+    System.out.println("SIZES " + full.readRanges().stream().mapToInt(r -> r.getManifest().getSerializedSize()).summaryStatistics() + full.readRanges().stream().mapToInt(r -> r.getManifest().getChanges().getSerializedSize()).summaryStatistics());
+    assertThat(full.readRanges())
+        .map(range -> range.getManifest().getChanges().getSerializedSize())
+        .allMatch(byteCount -> byteCount > 64 && byteCount <= 64 * 20);
+    assertThat(full.getStatus().getMetadataFull()).isFalse();
+    assertThat(full.servers.get(0).lastHeartbeat.getRunBudget()).isGreaterThanOrEqualTo(128);
+  }
+
   private static ControlPlane createScaledCluster(long memoryMebibytes, int serverCount) {
     long heapBytes = (memoryMebibytes << 20) * 3 / 4 / SCALE;
     return new ControlPlane(serverCount, 0, config -> config.heapBytes(heapBytes));
