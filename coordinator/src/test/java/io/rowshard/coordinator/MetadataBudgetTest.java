@@ -99,10 +99,9 @@ final class MetadataBudgetTest {
     }
     full.runForSeconds(2);
 
-    System.out.println("SIZES " + full.readRanges().stream().mapToInt(r -> r.getManifest().getSerializedSize()).summaryStatistics() + full.readRanges().stream().mapToInt(r -> r.getManifest().getChanges().getSerializedSize()).summaryStatistics());
     assertThat(full.readRanges())
         .map(range -> range.getManifest().getChanges().getSerializedSize())
-        .allMatch(byteCount -> byteCount > 64 && byteCount <= 64 * 20);
+        .allMatch(byteCount -> byteCount > 64 && byteCount <= 64 * 16);
     assertThat(full.getStatus().getMetadataFull()).isFalse();
     assertThat(full.servers.get(0).lastHeartbeat.getRunBudget()).isGreaterThanOrEqualTo(128);
   }
