@@ -135,7 +135,10 @@ public final class ChangeChecker {
     }
     if (!Objects.equals(folded, expected)) {
       throw new ViolationException(
-          Kind.WRONG_CHANGE, "the stream folds to %s, but the table has %s", folded, expected);
+          Kind.WRONG_CHANGE,
+          "the stream folds to %s, but the table has %s",
+          String.valueOf(folded),
+          String.valueOf(expected));
     }
     if (folded != null
         && expected != null

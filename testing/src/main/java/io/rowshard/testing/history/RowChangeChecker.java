@@ -1,6 +1,5 @@
 package io.rowshard.testing.history;
 
-import com.google.common.collect.Iterables;
 import io.rowshard.client.Change;
 import io.rowshard.client.Row;
 import io.rowshard.client.StartPosition;
@@ -78,7 +77,7 @@ final class RowChangeChecker {
     RowState state = decodeState(cells);
     int index;
     if (row.getId().getKind() != RowKind.COUNTER) {
-      index = Iterables.getLast(state.writeOrder());
+      index = state.writeOrder().get(state.writeOrder().size() - 1);
     } else if (previous == null && history.start == StartPosition.LATEST) {
       return; // A sum names its last increment only beside the previous sum.
     } else {

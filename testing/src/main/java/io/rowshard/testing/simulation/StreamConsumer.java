@@ -135,15 +135,16 @@ final class StreamConsumer {
     if (stepGeneration != generation) {
       return;
     }
-    if (!client.get().equals(core)) {
-      core = client.get();
+    ClientCore currentCore = client.get();
+    if (!currentCore.equals(core)) {
+      core = currentCore;
       isCreating = false;
       replaceParts(listCursors());
     }
     if (!hasCursor()) {
-      createCursor(core);
+      createCursor(currentCore);
     } else if (!isSettling && choices.isChosen(0.03)) {
-      redistributeKeys(core);
+      redistributeKeys(currentCore);
     }
     parts.forEach(this::pollChanges);
     context
