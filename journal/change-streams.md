@@ -1,0 +1,47 @@
+# Change streams
+
+## Problem
+
+Consumers need each write once, in the order of its row, across failovers, splits and merges. A server's log mixes all its ranges and is deleted after a flush, so it cannot serve them.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Order | A position from a tick of the coordinator and a counter of the server. It is in the redo record, so replays and copies keep it. | Log sequence numbers change with the owner. Timestamps depend on clocks. |
+| Storage | A separate change file for each flush, in the order of positions. The run format is unchanged, a reader decompresses one block, and a merge is a concatenation. | Keeping the flushed runs, with a namespace for positions. It writes no second copy, but a reader must sort a whole run, and a long retention needs a second kind of compaction. Not built, so not measured. |
+| What is safe to serve | The server samples its position, and waits as a read does. | A barrier in each idle log every 250 ms, which also costs while nobody reads. |
+| A full copy | Pages of an ordinary scan, each with the position that it reflects | State pages from runs. A standby will need those, and the idempotency keys, which changes omit. |
+| A short cursor | A page names the lowest position that is equivalent for its keys, so neighbors coalesce. | Ending pages at the bounds of ticks, which adds up to a tick of delay. |
+
+## Manifests
+
+With 80 runs, a range's manifest has 2,025 bytes. The most change files, 64, add 991 bytes, or 49%. For 60,000 ranges that is about 150 MB of a coordinator's heap, which the default memory holds
+(`MetadataBudgetTest`, at a hundredth of the size). Where the run budget is below 64, it limits the change files too, down to 16. `FleetLoad` takes the argument `streams`, but has not run with it.
+
+| Retention, at a flush every 33 s | File limit | Copies of each byte by merges |
+|---|---|---|
+| 25 minutes | 64 | 0 |
+| 2 hours, 24 hours | 64 | 2.0 |
+| 24 hours | 16 | 5.2 |
+
+## Measurements
+
+These are from `benchmark/probes/run streams`, with three servers, 20,000 rows/s and 600 ranges. The two clusters of a pair ran at the same time, for 25 to 30 s after a warm-up of 35 to 40 s.
+The machine had 32 cores and a load average of 40 to 200, so **they need to be repeated on an idle one**.
+
+| Figure | Target | Runs |
+|---|---|---|
+| CPU per row with a stream and one reader, over that without a stream | 10% | **12, 12, 18 and 11%** |
+| The same without a reader, at a load average above 120 | | 18 and 44%, while the writes of both clusters were seconds late |
+| CPU per row without a stream, `0caa4b6c` over `4e4ddd8e` | Not measurable | **2, 1, 3 and 7%**, the last at a load average of 175. No cause is known: the write path adds only a few tests of a field. |
+| A change's age at its delivery, p99 | 1 s | 223, 271, 515, 625 and **2,194** ms. In the last pair, writes without a stream had a p99 of 1,090 ms. |
+| Catching up with 60 s of changes | 3 times the write rate | 4.8 times, in one run. Ten minutes were not tried. |
+
+In a profile of the first pair, the cluster without a stream had 11,268 samples on one server. Encoding change files added 576, uploading and storing them 703, and serving the reader 371.
+So the second copy stands in the way of the CPU target, and not the reader. One file for the journals of several ranges would save uploads, and the rejected option would save the copy.
+
+## Checks
+
+`ChangeChecker` runs in half of the simulation's seeds and in the fault suite. Of twelve injected bugs, random seeds catch five, and scenarios the other seven. A tick sent to a closed log,
+which breaks the prototype's model, has no effect here, because such a server can no longer answer a reader.
