@@ -34,7 +34,7 @@ The machine had 32 cores and a load average of 40 to 200, so **they need to be r
 |---|---|---|
 | CPU per row with a stream and one reader, over that without a stream | 10% | **12, 12, 18 and 11%** |
 | The same without a reader, at a load average above 120 | | 18 and 44%, while the writes of both clusters were seconds late |
-| CPU per row without a stream, `0caa4b6c` over `4e4ddd8e` | Not measurable | **2, 1, 3 and 7%**, the last at a load average of 175. No cause is known: the write path adds only a few tests of a field. |
+| CPU per row without a stream, `0caa4b6c` over `4e4ddd8e` | Not measurable | 2, 1 and 3%, and then 7 and -13% at a load average near 200. The noise exceeds the effect, so this is undecided. |
 | A change's age at its delivery, p99 | 1 s | 223, 271, 515, 625 and **2,194** ms. In the last pair, writes without a stream had a p99 of 1,090 ms. |
 | Catching up with 60 s of changes | 3 times the write rate | 4.8 times, in one run. Ten minutes were not tried. |
 
