@@ -58,3 +58,5 @@ The 30-server run used six generators of 8 cores. Its hosts withheld up to 38% f
 ## The next question
 
 Do the new recovery, the shedding from slow servers and the shorter silence timeout hold on machines whose hosts withhold CPU, or do they evict running servers? Pauses on one machine do not reproduce those hosts. Thirty servers answer that.
+
+After those changes, the full size must run again. Does shedding cut the tail when a fifth of the fleet is slow, or does it only add moves? Can the coordinator take 2,400 heartbeats a second? Thirty servers show neither.
