@@ -41,6 +41,7 @@ The simulator had missed four of five bugs in a prototype. Four faults now aim a
 | `MERGE_CUTS_CHAIN`, `TAIL_COPY_RELEASED` | | 0 |
 
 The simulation's small memtables flush too early for the last two. `UnflushedReplayScenarioTest` catches them, and `REPLAY_NEVER_FLUSHED` and `CAPPED_LOG_NEEDS_EVIDENCE`.
+A later commit needed 217 seeds for `TAIL_NOT_CAPPED`, so that bug and `TAIL_IN_LOG_ORDER` have scenarios too.
 `ReplayChecker` reads the three disks at each such open. No check follows each reply back to its disks.
 
 ## What went wrong

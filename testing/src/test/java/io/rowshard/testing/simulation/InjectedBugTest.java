@@ -169,6 +169,9 @@ final class InjectedBugTest {
           new ScenarioTest(
               replay, "idleRangeFlushesItsReplayAndReleasesTheClosedLog", "the closed log");
       case MERGE_CUTS_CHAIN -> new ScenarioTest(replay, "manifestOfARepairKeepsTheReplay");
+      case TAIL_NOT_CAPPED -> new ScenarioTest(replay, "tailOfAClosedSessionIsReplayedOnce");
+      case TAIL_IN_LOG_ORDER ->
+          new ScenarioTest(replay, "pendingPutStaysNewerThanTheTailThatIsCopiedAfterIt");
       case TAIL_COPY_RELEASED -> new ScenarioTest(replay, "logKeepsTheCopyWhileOtherRangesFlush");
       case CAPPED_LOG_NEEDS_EVIDENCE ->
           new ScenarioTest(
@@ -271,9 +274,8 @@ final class InjectedBugTest {
       case TOMBSTONES_DROPPED_EARLY ->
           Set.of(Kind.LOST_WRITE, Kind.STALE_READ, Kind.NOT_LINEARIZABLE);
       case PENDING_LOGS_NOT_REPLAYED, PENDING_RECORDS_NOT_APPLIED -> Set.of(Kind.LOST_WRITE);
-      case TAIL_NOT_COPIED, TAIL_IN_LOG_ORDER, TAIL_FROM_SECOND_READ, SERVE_BEFORE_OPEN_COMMIT ->
+      case TAIL_NOT_COPIED, TAIL_FROM_SECOND_READ, SERVE_BEFORE_OPEN_COMMIT ->
           Set.of(Kind.LOST_WRITE, Kind.NOT_LINEARIZABLE);
-      case TAIL_NOT_CAPPED -> Set.of(Kind.DUPLICATE_EFFECT, Kind.NOT_LINEARIZABLE);
       case REPLAY_NOT_DIRTY -> Set.of(Kind.INVALID_METADATA, Kind.INCONSISTENT_CUT);
       case OPEN_BEFORE_TAIL_SYNC -> Set.of(Kind.UNSYNCED_REPLAY);
       case PENDING_RECORD_ACKNOWLEDGES_UNKNOWN -> Set.of(Kind.NOT_APPLIED_VISIBLE);
@@ -351,8 +353,7 @@ final class InjectedBugTest {
       case APPEND_AFTER_FINAL_RECORD -> List.of(CLEAN_STOP);
       case PENDING_LOGS_NOT_REPLAYED, PENDING_RECORDS_NOT_APPLIED -> List.of(DELAYED_REPLAY);
       case PENDING_RECORD_ACKNOWLEDGES_UNKNOWN -> List.of(DELAYED_REPLAY, FRAME_LOSS);
-      case TAIL_NOT_COPIED, TAIL_NOT_CAPPED, TAIL_IN_LOG_ORDER, TAIL_FROM_SECOND_READ ->
-          List.of(DIVERGENT_TAIL);
+      case TAIL_NOT_COPIED, TAIL_FROM_SECOND_READ -> List.of(DIVERGENT_TAIL);
       case OPEN_BEFORE_TAIL_SYNC, SERVE_BEFORE_OPEN_COMMIT -> List.of(CRASH_IN_TAIL_COPY);
       case REPLAY_NOT_DIRTY -> List.of(DELAYED_FIRST_FLUSH);
       case SNAPSHOT_WITHOUT_HOLD -> List.of(DELAYED_CAPTURE);
