@@ -1,5 +1,5 @@
 # Example Prometheus rules for one cluster, scraped as job "rowshard".
-# docs/failures.md says what to do about each alert.
+# docs/operations/failures.md says what to do about each alert.
 groups:
   - name: rowshard
     rules:

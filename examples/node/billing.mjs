@@ -1,5 +1,5 @@
 // Bills 100 events through a gateway. Each event's ID is its idempotency key, so the total is the
-// same after any retry, and after a second run. See docs/gateway.md.
+// same after any retry, and after a second run. See docs/guide/gateway.md.
 //
 //   npm install && node billing.mjs 127.0.0.1:7300
 import { setTimeout as sleep } from "node:timers/promises";

@@ -30,7 +30,7 @@ final flush, which matters little at the fleet shape but makes the bulk CPU figu
 
 A later series measured `d7c364c`, alternating with HBase but not with the baseline. The fleet shape gave 18,006, 17,689
 and 17,097 rows per server CPU second, 1.46x the baseline's median. Bulk gave 488,906, 541,008 and 357,900 rows/s, at
-59,637, 57,918 and 59,107 rows per server CPU second, with longest stalls of 0.5, 1.3 and 3.4 s; see [bulk-load.md](bulk-load.md).
+59,637, 57,918 and 59,107 rows per server CPU second, with longest stalls of 0.5, 1.3 and 3.4 s; see [bulk-load.md](../design/server/bulk-load.md).
 
 Commit `7654aff` alternated with the baseline, both with the generator's present JVM options. The fleet shape gave 18,156, 18,717 and 19,150
 rows per server CPU second against 13,394, 12,982 and 14,394: 1.40x, with a write p99 of 3.5 ms against 15 ms.

@@ -43,6 +43,6 @@ Commit `1a56ca9f` took 25 minutes on five of 32 cores, because Maven starts a mo
 | C1 only in the fault scenarios | `KILL_SERVER` took 78 CPU seconds instead of 139, and `PAUSE_SERVER` 59 instead of 118, in one run each. Chosen, with 1,000 requests per second instead of 3,000. `FaultSuiteTest` keeps the default JIT. |
 | Known seeds and parallel batches in `InjectedBugTest` | Chosen. Most bugs are caught by seed 1 or 2, so their cost is one simulation with a cold JIT and one without the bug. The gain was not measured. |
 
-The first whole run shared the machine with other builds, at load averages of 100 to 200. Its jobs of real processes ended after 16 minutes, and it exposed [a bug of the proxy](bug-proxy-forwards-unidentified-callers.md).
+The first whole run shared the machine with other builds, at load averages of 100 to 200. Its jobs of real processes ended after 16 minutes, and it exposed [a bug of the proxy](../bugs/security/proxy-forwards-unidentified-callers.md).
 
 The jobs need about 200 CPU minutes in all, by the sum of these runs. Two cores would thus take 100 minutes, unless their JVMs need less CPU time than those of a saturated machine. That was not measured.

@@ -147,7 +147,7 @@ The next cells are single runs on four such servers, each version on its own mac
 ## Retained data
 
 `bench --shape equilibrium --time-to-live 200 --ranges-per-server 10` on 12 such servers with `max-log-size=3MiB`; one run each. The new version's machines
-were about 14% slower. The [model](../docs/benchmark.md) extrapolates to 30 days.
+were about 14% slower. The [model](../../docs/internals/benchmark.md) extrapolates to 30 days.
 
 | | `0793b80` | `36c7f002` with those options |
 |---|---|---|
@@ -198,7 +198,7 @@ for all but the first.
 
 ## Overload and outages
 
-Each row is one run of `bin/rowshard-check stress SCENARIO` on four servers, or two where it has two values. [Benchmark](../docs/benchmark.md)
+Each row is one run of `bin/rowshard-check stress SCENARIO` on four servers, or two where it has two values. [Benchmark](../../docs/internals/benchmark.md)
 defines the scenarios. The commit is `ab09649` or a little earlier. None had a crash, a wrong answer, or an eviction without an injected fault. The other table's target is a p99 of 100 ms.
 
 | Scenario | Other table's p99, ms | Result |
@@ -302,9 +302,9 @@ During the growth, six new JVMs start and compile on the servers' cores. The ing
 | Fleet: 70% of the roofline | 70.3% by the median; 68% in the worst run | By the median |
 | Fleet: p99 20 ms, p99.9 50 ms | 3.5 and 6.7 ms | Yes |
 | Highest rate with p99 within 50 ms: 5x HBase | At least 200,000 rows/s, against 25,000 to 30,000 | Yes |
-| Bulk: 6x HBase's rows per CPU second | 2.8x after other loads; 5.7x with Rowshard alone on a new cluster; [profile](bulk-load.md) | No |
-| Synchronous write: p50 within 1.5x of the limit | 1.7x; [profile](synchronous-writes.md) | No |
+| Bulk: 6x HBase's rows per CPU second | 2.8x after other loads; 5.7x with Rowshard alone on a new cluster; [profile](../design/server/bulk-load.md) | No |
+| Synchronous write: p50 within 1.5x of the limit | 1.7x; [profile](../design/client/synchronous-writes.md) | No |
 | Hot counter: 50,000 increments/s, exact | 50,100 | Yes |
-| Client: a third of HBase's CPU and allocation | CPU 47% (fleet) and 81% (bulk); allocation 15% and 45%; [profile](client-threads.md) | Only the fleet's allocation |
+| Client: a third of HBase's CPU and allocation | CPU 47% (fleet) and 81% (bulk); allocation 15% and 45%; [profile](../design/client/client-threads.md) | Only the fleet's allocation |
 | Cold get p99 under 10 ms; scan of 200 MB/s | 7.8, 8.7 and 12.9 ms; 277-416 MB/s | Gets by the median |
 | Graceful move under 200 ms | At most 161 ms in drains and a decommission; 182-318 ms while six new servers start | Not during growth |

@@ -14,7 +14,7 @@ These figures are from one run of commit `452dd4d`.
 | Tables | 60,000 ranges. Puts expire after 120 s. |
 | Network | User-space tunnels, which take about 0.7 core of each server's VM. Processors differ by up to 2x between VMs. |
 
-Nodes start with [`deploy/rowshard-node`](../docs/deployment.md). Each generator runs one part of the [benchmark](../docs/benchmark.md):
+Nodes start with [`deploy/rowshard-node`](../../docs/operations/deployment.md). Each generator runs one part of the [benchmark](../../docs/internals/benchmark.md):
 
 ```sh
 bin/rowshard bench --bootstrap-servers $SERVERS --servers 300 --part $INDEX/120 --run-id 77 --json part.json \
@@ -109,6 +109,6 @@ range during its watch. No check was incomplete.
 | 6,667 rows/s of 1 KB from 4,000 clients | 2 cores and 1.5 GiB for a server | It uses 0.4 core. The rest absorbs recoveries, JIT compilation and the network stack. |
 | A coordinator, up to 300 servers | 2 cores and the default memory | With the metadata of day 30, the active one used 0.7 core and 1.4 GB, and a standby 0.3 core. |
 | A client process at 17,000 rows/s | 1 core, and a descriptor per client and server | 48 µs per row, generator included |
-| Disk | 0.6 KB for each retained 1 KB row with [erasure coding](../docs/storage.md), and 1 KB without, plus 1.5 GiB of log per server | Values that compress 2.7x |
+| Disk | 0.6 KB for each retained 1 KB row with [erasure coding](../../docs/internals/storage.md), and 1 KB without, plus 1.5 GiB of log per server | Values that compress 2.7x |
 
 Keep machines below about 70% busy. On 48 saturated machines, one failover delayed writes on every server for a minute.

@@ -59,7 +59,7 @@ Three guesses were wrong:
 
 ## Three runs beside 0793b80
 
-Commit `adfeb853` and `0793b80` ran alternately on the same 30 machines, with a time to live of 240 s. The [manual](../docs/scale.md#failover) has the stalls of the new code.
+Commit `adfeb853` and `0793b80` ran alternately on the same 30 machines, with a time to live of 240 s. The [manual](../../docs/reference/scale.md#failover) has the stalls of the new code.
 No run gave a wrong answer. The new code evicted no healthy server; the old one evicted at least three in each run.
 
 | Longest stall of `0793b80`, s | Puts | Counters and reads | Other ranges |
@@ -120,4 +120,4 @@ repeating the dedicated comparison. The run without an optimizing compiler on so
 ## A check that was weakened and restored
 
 About one simulation seed in 5,000 had a burst of wide-row reads that never met its timeout, because the server admitted one paged read at a time.
-A sequential probe made it pass (`2d071eea`), and was reverted. [read-admission.md](read-admission.md#more-reads-completed-fewer) has the fix.
+A sequential probe made it pass (`2d071eea`), and was reverted. [read-admission.md](../design/server/read-admission.md#more-reads-completed-fewer) has the fix.

@@ -1,7 +1,7 @@
 # Comparing with HBase fairly
 
 The headline is a ratio, so every choice that handicaps HBase inflates it. The results are in
-[docs/performance.md](earlier-performance.md). The trial runs below shared the machine with other work.
+[docs/reference/performance.md](earlier-performance.md). The trial runs below shared the machine with other work.
 
 ## The client
 

@@ -9,8 +9,8 @@ All machines were VMs whose traffic crosses user-space tunnels. Each server had 
 
 | What broke | Cause | Change |
 |---|---|---|
-| 540 switches to a spare in 135 s, each of which added load | A fixed 30 ms allowance, on machines that are often 30-60 ms late | An allowance that follows the cluster ([late-replicas.md](late-replicas.md)) |
-| Half of the tunnels' CPU | Uncompressed log replication | LZ4 groups ([log-compression.md](log-compression.md)) |
+| 540 switches to a spare in 135 s, each of which added load | A fixed 30 ms allowance, on machines that are often 30-60 ms late | An allowance that follows the cluster ([late-replicas.md](../design/log/late-replicas.md)) |
+| Half of the tunnels' CPU | Uncompressed log replication | LZ4 groups ([log-compression.md](../design/log/log-compression.md)) |
 | **No coordinator started after a power loss on all nodes** | ZooKeeper never syncs its first snapshot, and refuses to load a log without one | `DurableSnapLog` |
 
 The last one had passed every SIGKILL test and every simulation, since the simulator replaces ZooKeeper. With the fix, the same
@@ -25,7 +25,7 @@ writes reached their 30 s deadline.
 The wrong assumption was that a false suspicion is cheap because fencing makes it safe. It is safe, but it costs a recovery just
 when there is no capacity for one. Now a server that falls silent within 9 s after an eviction has 6 s instead of 1.5 s, as
 has one that was already slow, and a slow server sheds ranges instead of being evicted
-([failure-detection.md](failure-detection.md)). These changes were not rerun on saturated machines; at 300 servers, none of four
+([failure-detection.md](../design/failover/failure-detection.md)). These changes were not rerun on saturated machines; at 300 servers, none of four
 evictions caused another.
 
 A second run at 200,000 rows/s verified with no wrong answer. It showed that the benchmark's own read-back of a watched server's
@@ -35,16 +35,16 @@ paced, or run after the load.
 ## 300 servers
 
 Two cores could not carry the tunnels and the server with any headroom, so each VM got a third core and the server was pinned
-to two. The first attempt held 2 million rows/s; [docs/scale.md](earlier-scale-runs.md) has the figures. Starting 405 machines took
+to two. The first attempt held 2 million rows/s; [docs/reference/scale.md](earlier-scale-runs.md) has the figures. Starting 405 machines took
 five minutes, and the whole run about 500 core-hours, so it was not repeated.
 
 It left five problems:
 
 | What broke | Change |
 |---|---|
-| Reading a dead server's log took 1.2-2.6 s | See below, and [failover-latency.md](failover-latency.md) |
-| Ranges that moved back cost over three location requests per client and second | A refusal names the new owner ([moves-and-locations.md](moves-and-locations.md)) |
-| 6,700 uncached gets/s made one server shed all its ranges | Reads are admitted by CPU ([read-admission.md](read-admission.md)), and the read-back is paced |
+| Reading a dead server's log took 1.2-2.6 s | See below, and [failover-latency.md](../design/failover/failover-latency.md) |
+| Ranges that moved back cost over three location requests per client and second | A refusal names the new owner ([moves-and-locations.md](../design/client/moves-and-locations.md)) |
+| 6,700 uncached gets/s made one server shed all its ranges | Reads are admitted by CPU ([read-admission.md](../design/server/read-admission.md)), and the read-back is paced |
 | A saturated client process stalled for seconds | One request in flight for each server while replies are slow, and more generator VMs |
 | One server's log stalled for 1.5 s with no injected fault | None; the cause is not known |
 
@@ -88,4 +88,4 @@ Write p99 was 3.1 ms overall. Nodes were sampled every 30 s.
 
 A coordinator keeps three snapshots, each followed by a log of four times its size plus at most 2 MiB. For each 1 KB row, the servers
 together wrote 2.8 KB: 1.4 KB of log and 1.4 KB of runs, three replicas included. With so short a time to
-live, runs of puts expire before they are compacted; [storage](../docs/storage.md) describes longer retention.
+live, runs of puts expire before they are compacted; [storage](../../docs/internals/storage.md) describes longer retention.

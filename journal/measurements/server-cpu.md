@@ -35,7 +35,7 @@ removes most of a shared machine's noise. Each comparison ran once, and each fig
 | ... the event loop | 152, 159 | 158, 159 |
 
 Both together, alternating on a quiet machine with six servers, after 65 s of warm-up. The new version also had the small
-pre-writes that [synchronous-writes.md](synchronous-writes.md) describes.
+pre-writes that [synchronous-writes.md](../design/client/synchronous-writes.md) describes.
 
 | Rows per CPU second | Old | New |
 |---|---|---|

@@ -12,7 +12,7 @@ The same happened with a bucket whose front end stopped reading: a socket has no
 
 | Option | Result |
 |---|---|
-| Release the share after a timeout | The blocked thread still references its 4 MiB, so the heap is unbounded, as in [the related bug](bug-hung-uploads-exhaust-response-memory.md). |
+| Release the share after a timeout | The blocked thread still references its 4 MiB, so the heap is unbounded, as in [the related bug](../failover/hung-uploads-exhaust-response-memory.md). |
 | A share of the memory for each location | A server of 256 MiB has memory for one download only. |
 | Interrupt the thread | By the JDK's source, `Thread.interrupt` closes the thread's `FileChannel` and waits for its system call, so the event loop would hang instead. Not tried. |
 | The SDK's `apiCallAttemptTimeout` | It limits the total time instead of the time without progress, and does nothing for directories. |

@@ -4,7 +4,7 @@
 
 **How it showed.** After a stop of 1 h, a purge of a table with a key retention of 5 minutes succeeded, while three files held the results of keyed appends.
 
-**Cause.** The check for [late expiry](bug-outage-returns-expired-cells.md) compared only the row cutoff.
+**Cause.** The check for [late expiry](../time/outage-returns-expired-cells.md) compared only the row cutoff.
 
 **Fix.** It also compares the key cutoff. A table without a time to live is reported only if its rewritten runs have keys.
 

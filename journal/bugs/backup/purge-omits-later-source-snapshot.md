@@ -8,6 +8,6 @@
 
 **Fix.** A restored table records the first name of its data, which snapshots and backups copy. A purge names the snapshots with the same origin. Dropping a restored table marks them, because its own record is later pruned.
 
-**Cost.** The stored field `TableInfo.origin_name`. A purge now reports a related table's snapshots unless that table was purged in between. Tables that earlier releases restored have no origin. Dropped tables needed [another fix](bug-purge-of-dropped-restored-table.md).
+**Cost.** The stored field `TableInfo.origin_name`. A purge now reports a related table's snapshots unless that table was purged in between. Tables that earlier releases restored have no origin. Dropped tables needed [another fix](purge-of-dropped-restored-table.md).
 
 **Test.** `BackupScenarioTest.purgeNamesLaterSnapshotsOfTheSourceUntilThatIsPurged`, `BackupScenarioTest.purgeNamesSnapshotsAcrossARestoreWithASuffix`.

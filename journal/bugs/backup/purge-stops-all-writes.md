@@ -1,6 +1,6 @@
 # A purge of admitted ranges stopped all writes
 
-**Found by** a model-run test of the merges at a run budget of 0, which attacked [the reserve of one run per range](bug-admitted-ranges-stop-all-writes.md).
+**Found by** a model-run test of the merges at a run budget of 0, which attacked [the reserve of one run per range](../memory/admitted-ranges-stop-all-writes.md).
 
 **Symptom.** Three servers with `memory=256MiB` held 18,000 ranges with one idempotency key each. After a purge of their tables, every write to any table was refused indefinitely.
 

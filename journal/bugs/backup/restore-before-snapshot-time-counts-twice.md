@@ -2,10 +2,10 @@
 
 **Found by** a model-run test of the operator's tools, from reading, and then reproduced in the simulator.
 
-**How it showed.** A cluster [rejected the correction](bug-corrected-clocks-expire-new-writes.md) of its slow clocks, and restored a recent backup of another cluster.
+**How it showed.** A cluster [rejected the correction](../time/corrected-clocks-expire-new-writes.md) of its slow clocks, and restored a recent backup of another cluster.
 An event whose key had expired in the source applied again, instead of failing with `KEY_EXPIRED`.
 
-**Cause.** Cutoffs were computed [no earlier than the restore](bug-restore-into-restarted-cluster-counts-twice.md), but that time preceded the snapshot's.
+**Cause.** Cutoffs were computed [no earlier than the restore](restore-into-restarted-cluster-counts-twice.md), but that time preceded the snapshot's.
 
 **Fix.** They are also computed no earlier than the snapshot. A pause for a clock step starts no earlier either, or it would lower them again.
 New writes get at least that timestamp, as they did in ranges with runs, so that none is saved below a cutoff.

@@ -4,7 +4,7 @@
 
 **Symptom.** Under a time to live of 10 s, a later put was returned at an age of over 20 s.
 
-**Cause.** [The restore's pause](bug-restored-cell-expires-early.md) lowers the cutoff until that has passed the snapshot's highest timestamp. `RedoRecord.beginCell` compensated
+**Cause.** [The restore's pause](restored-cell-expires-early.md) lowers the cutoff until that has passed the snapshot's highest timestamp. `RedoRecord.beginCell` compensated
 only cells with an explicit timestamp. Others expired late by at most the snapshot's age or that timestamp's lead, whichever is less.
 
 **Fix.** During that lead, `RedoRecord.applyTo` gives an expiry timestamp to every value without a timestamp, also of increments and appends. Adding it to the logged record was

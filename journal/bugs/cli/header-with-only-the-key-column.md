@@ -7,4 +7,4 @@
 - **Cost:** such a real row below a record with a number must come from JSON Lines.
 - **Test:** `FileRoundTripTest.differentSecondHeaderStopsTheImport`.
 
-[One rule](export-metadata.md#one-rule-for-a-second-header) has since replaced the guesses about headers.
+[One rule](../../design/interfaces/export-metadata.md#one-rule-for-a-second-header) has since replaced the guesses about headers.

@@ -12,4 +12,4 @@
 
 **Test.** `FileRoundTripTest.completeRecordAboveTheHeaderIsNotSkipped`.
 
-[One rule](export-metadata.md#one-rule-for-a-second-header) has since replaced the guesses about headers.
+[One rule](../../design/interfaces/export-metadata.md#one-rule-for-a-second-header) has since replaced the guesses about headers.

@@ -7,4 +7,4 @@
 - **Cost:** a real record with two such values must come from JSON Lines.
 - **Test:** `FileRoundTripTest.differentSecondHeaderStopsTheImport`.
 
-[One rule](export-metadata.md#one-rule-for-a-second-header) has since replaced the guesses about headers.
+[One rule](../../design/interfaces/export-metadata.md#one-rule-for-a-second-header) has since replaced the guesses about headers.

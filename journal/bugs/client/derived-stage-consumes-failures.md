@@ -7,5 +7,5 @@
   so `close` reports the thread's failures that no wait or exception handler retrieved.
 - **Cost:** `close` throws again for a failure that the application saw only through `allOf`, `anyOf` or a stage of another future. After a timeout of those,
   only `close` reports it, and not `flush`.
-- **Replaced:** the classes of this fix gave way to [one owner for each failure](flush-failures.md#one-owner-for-each-failure).
+- **Replaced:** the classes of this fix gave way to [one owner for each failure](../../design/client/flush-failures.md#one-owner-for-each-failure).
 - **Test:** `FlushReportTest.abortedWaitLeavesTheFailuresToTheNextFlush` and `closeReportsTheFailuresThatNobodyDismissed`.

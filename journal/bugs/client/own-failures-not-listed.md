@@ -2,7 +2,7 @@
 
 - **Found by** a model-run attempt to break the client and grant fixes.
 - **Symptom:** another thread logged `getFailures()`. The writer then got an empty list, repeated nothing, and 0 of 20 rows were stored.
-- **Cause:** the fix for [double repetitions](bug-shared-mutator-reports-twice.md) listed a failure only to its first reader, and so took reading for repeating.
+- **Cause:** the fix for [double repetitions](../hbase/shared-mutator-reports-twice.md) listed a failure only to its first reader, and so took reading for repeating.
 - **Fix:** every exception lists its failures again, and the repetitions are deduplicated instead. For each report after the first, one write of the failure's
   unchanged `getMutation()` copy joins the first repetition. If that fails, both threads' flushes report it, and the same rule applies to the new failure.
 - **Cost:** a program that deliberately writes one copy twice gets one effect, if two exceptions listed that failure. A joined write has the first repetition's

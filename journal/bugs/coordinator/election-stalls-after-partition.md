@@ -6,6 +6,6 @@
 
 **Cause:** The repeated votes queued behind TCP's exponential backoff, on connections that ZooKeeper never replaces.
 
-**Fix:** That of [the idle election connection](bug-idle-election-connection.md).
+**Fix:** That of [the idle election connection](idle-election-connection.md).
 
 **Test:** `StalledMemberTest.followersElectALeaderAlthoughTheirElectionConnectionDeliversNothing`.

@@ -4,7 +4,7 @@
 
 **Symptom:** No coordinator became active, so a dead server's ranges did not fail over.
 
-**Cause:** [An earlier fix](bug-tls-leader-clock-locks-out-servers.md) resigned if one standby had a valid certificate. The former leader can open no new
+**Cause:** [An earlier fix](../security/tls-leader-clock-locks-out-servers.md) resigned if one standby had a valid certificate. The former leader can open no new
 connection, and one standby is no quorum.
 
 **Fix:** Every coordinator polls the others, and reports those that answer from within the quorum with a valid certificate. A leader with an expired certificate

@@ -8,7 +8,7 @@
 a bound.
 
 **Fix:** The leader resigns once its log lacks, for 2.5 s, a transaction that both standbys have. Its successor reports it as missing. `wait-replicated` [needs
-the leader's acknowledgement too](bug-wait-replicated-precedes-metadata-copy.md).
+the leader's acknowledgement too](wait-replicated-precedes-metadata-copy.md).
 
 **Cost:** A stall of 2.5 s on the leader's disk alone causes an election.
 

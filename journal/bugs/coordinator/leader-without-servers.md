@@ -14,4 +14,4 @@ loses ties between equal zxids, so the change also works with two coordinators. 
 
 **Test:** `IsolatedLeaderTest`, `IsolationMonitorTest`.
 
-[A later fix](bug-leader-without-some-servers.md) covers a leader that only some servers miss.
+[A later fix](leader-without-some-servers.md) covers a leader that only some servers miss.

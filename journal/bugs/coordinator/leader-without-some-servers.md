@@ -1,6 +1,6 @@
 # A leader that up to half of the servers could not reach kept its term
 
-**Found by:** a model-run test of [the first fix](bug-leader-without-servers.md), which cut two of four servers off from only the active coordinator.
+**Found by:** a model-run test of [the first fix](leader-without-servers.md), which cut two of four servers off from only the active coordinator.
 
 **Symptom:** The two were too many to evict, and stayed without a coordinator.
 

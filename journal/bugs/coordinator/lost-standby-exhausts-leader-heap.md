@@ -6,7 +6,7 @@
 
 **Cause:** The snapshot's write has no timeout, and later proposals queued behind it without a limit.
 
-**Fix:** The standby is [missing until it has the snapshot](bug-wait-replicated-precedes-metadata-copy.md). The leader disconnects any follower whose queue
+**Fix:** The standby is [missing until it has the snapshot](wait-replicated-precedes-metadata-copy.md). The leader disconnects any follower whose queue
 exceeds 32 full transactions, at most an eighth of the heap. A timeout would not bound the bytes, and would end a slow copy that progresses.
 
 **Cost:** A standby cannot join while more than that is committed during each copy: 128 MiB with the default `memory`.

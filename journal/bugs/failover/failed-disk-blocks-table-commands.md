@@ -6,6 +6,6 @@
 
 **Cause.** A server stores the metadata version before it confirms a change, and only stalled servers with ranges were evicted.
 
-**Fix.** That of [the server with only heartbeats](bug-heartbeat-only-server.md).
+**Fix.** That of [the server with only heartbeats](heartbeat-only-server.md).
 
 **Test.** `PartialFailureScenarioTest.drainedServerWithAFailedDiskIsEvictedForATableChange`.

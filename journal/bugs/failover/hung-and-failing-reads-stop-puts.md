@@ -1,6 +1,6 @@
 # Futile moves stopped puts if one holder's reads failed and the others' hung
 
-**Found by** a model-run attempt to break [an earlier fix](bug-unrelated-stalls-keep-unreadable-ranges.md), which caused it.
+**Found by** a model-run attempt to break [an earlier fix](unrelated-stalls-keep-unreadable-ranges.md), which caused it.
 
 **Symptom.** Reads hung on four of five disks and failed on the fifth. 12 of 30 ranges moved and could not open, and 40% of puts timed out.
 

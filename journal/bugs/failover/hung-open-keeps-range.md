@@ -1,6 +1,6 @@
 # A range whose open hangs is never moved
 
-**Found by** a model-run review of [open-failures.md](open-failures.md). It was reproduced in the simulator only.
+**Found by** a model-run review of [open-failures.md](../../design/failover/open-failures.md). It was reproduced in the simulator only.
 
 **Symptom.** A new owner whose requests to write runs were dropped still answered "is opening" after 150 s, although any other server could have opened the
 range.
@@ -11,7 +11,7 @@ range.
 `status` then shows the server as stalled, and the coordinator evicts it within the limits for stalled logs. None of its ranges could move or split without a flush.
 A timeout on the recovery itself was rejected, because it would interrupt slow recoveries that succeed.
 
-**Cost.** All ranges of that server fail over. It receives ranges again after its quarantine, as [before](open-failures.md#not-covered).
+**Cost.** All ranges of that server fail over. It receives ranges again after its quarantine, as [before](../../design/failover/open-failures.md#not-covered).
 Refusals for lack of space do not count, and a recovery that waits for session memory is not covered.
 
 **Tests:** `ImpairedOwnerScenarioTest.rangeOpensIfOnlyItsOwnerCannotFinishTheRecoveryFlush` and `ownerThatCannotFlushPassesItsPendingRecordsOn`.

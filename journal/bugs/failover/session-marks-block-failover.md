@@ -7,7 +7,7 @@
 **Cause.** `SessionMemory.admitsSession` lets marks fill the pool, with no reserve for a failover. Marks are never evicted, so the remaining recoveries wait in
 `RESERVING_SESSIONS`, which has no timeout and reports nothing.
 
-**Fix.** A waiting restore makes `MarkSpiller` move other ranges' marks to disk, as for [crashed clients](bug-vanished-clients-lock-out.md). A reserve for failovers
+**Fix.** A waiting restore makes `MarkSpiller` move other ranges' marks to disk, as for [crashed clients](../open/vanished-clients-lock-out.md). A reserve for failovers
 would have refused new clients earlier, and covered only a fixed number of failures.
 
 **Cost.** While live clients' marks exceed the pool, ranges take turns in it. Each turn costs a flush and a read, and delays the range's writes. In the case above,

@@ -1,6 +1,6 @@
 # A cut-off server's report evicted the healthy second rack
 
-**Found by** a model-run test of the core, which attacked [the fix for idle servers](bug-idle-servers-keep-hung-rack.md).
+**Found by** a model-run test of the core, which attacked [the fix for idle servers](idle-servers-keep-hung-rack.md).
 
 **Symptom.** One server was cut off from its peers. When disks in its rack then hung, the other, healthy rack was evicted with `UNUSABLE_RACK`. With two racks
 of three, every request failed for as long as the disks hung.

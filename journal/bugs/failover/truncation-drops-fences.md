@@ -6,6 +6,6 @@
 
 **Cause:** The truncated table's successor had no `column_fences`.
 
-**Fix:** The successor keeps them. [Dropping the table](bug-pending-write-reaches-recreated-table.md) has its own fix.
+**Fix:** The successor keeps them. [Dropping the table](../client/pending-write-reaches-recreated-table.md) has its own fix.
 
 **Test:** `SchemaChangeTest.bufferedRowDoesNotReachADeletedFamilyAfterATruncation`.

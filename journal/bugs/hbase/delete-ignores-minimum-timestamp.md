@@ -5,5 +5,5 @@
   ignored that value too.
 - **Cause:** it was the sentinel for an absent time.
 - **Fix:** setters store it as `Long.MIN_VALUE + 1`, which is rejected as negative and appears in the message. The flags are nullable.
-- **Cost:** `Mutation.NO_TIMESTAMP` is no longer valid as the timestamp of a put or delete. It [remains valid as an event time](bug-unset-event-time-rejected.md).
+- **Cost:** `Mutation.NO_TIMESTAMP` is no longer valid as the timestamp of a put or delete. It [remains valid as an event time](../server/unset-event-time-rejected.md).
 - **Test:** `TimestampArgumentScenarioTest.minimumLongIsRejectedLikeAnyNegativeTimestamp`, `ClientCommandsTest.minimumLongIsNotAnAbsentTimeFlag`.

@@ -8,4 +8,4 @@
 - **Cost:** such an addition takes 5 s and a scan. Servers read each deleted cell, and keep one idempotency key per row for the key retention.
 - **Test:** `SchemaChangeTest.familyAddedDuringItsDeletionHasOnlyNewCells`, `delayedDeleteKeepsACellWithAnotherTimestamp` and `delayedDeleteKeepsACellWithTheOldTimestamp`.
 - **Second fix:** a delayed delete still removed a cell that was written again with its old timestamp, if the two connections had read different cells of that row.
-  Removing the marker now [fences](bug-deleted-family-returns.md) the family, so servers refuse that delete. `delayedDeleteKeepsACellWithTheOldTimestampInADeletedRow` shows it.
+  Removing the marker now [fences](deleted-family-returns.md) the family, so servers refuse that delete. `delayedDeleteKeepsACellWithTheOldTimestampInADeletedRow` shows it.

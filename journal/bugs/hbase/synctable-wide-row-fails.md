@@ -4,7 +4,7 @@
 
 **Symptom:** For a row with 40,000 newer cells in the target, the job fails with "exceeds the limit of 65536 columns". HBase succeeds.
 
-**Cause:** `SyncTableWrites` sends a row's delete and repeated cells as one mutation. Without the repetition, [the job deleted those cells](bug-synctable-deletes-cell.md).
+**Cause:** `SyncTableWrites` sends a row's delete and repeated cells as one mutation. Without the repetition, [the job deleted those cells](synctable-deletes-cell.md).
 
 **Fix:** A delete of over 32,768 cells is split by column. Each cell's delete and repetition stay in one mutation.
 

@@ -1,6 +1,6 @@
 # Admitted ranges stopped all writes once each had a run
 
-**Found by** a model-run test of the memory area, which attacked [the larger range budget](bug-range-budget-refuses-ranges-that-fit.md).
+**Found by** a model-run test of the memory area, which attacked [the larger range budget](range-budget-refuses-ranges-that-fit.md).
 
 **Symptom.** Three servers with `memory=256MiB` admitted 24,000 ranges. After one flush of 20,000 of them, every write to any table was refused indefinitely.
 

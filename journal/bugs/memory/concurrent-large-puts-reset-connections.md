@@ -11,6 +11,6 @@ connections that were still sending.
 of the free memory, so small frames pass large ones, and the oldest waiting frame may exceed the capacity, so none starves. Counting the mutation in its credit would not
 suffice: credits expire after 1 s, and writes within the window need none.
 
-**Cost:** While frames wait, a sender that stops within a frame keeps its memory for 5 s, and a slow one until its frame is complete. Fast senders [pass it](bug-slow-frames-block-fast-client.md).
+**Cost:** While frames wait, a sender that stops within a frame keeps its memory for 5 s, and a slow one until its frame is complete. Fast senders [pass it](slow-frames-block-fast-client.md).
 
 **Test:** `PartialFrameTest.concurrentLargeRequestsKeepTheirConnections`, `pausedRequestGetsKeepAlivesAndResumesWhenIdleSendersAreClosed` and `LargeFrameQueueTest`.

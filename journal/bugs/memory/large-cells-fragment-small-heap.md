@@ -13,4 +13,4 @@ With G1, it also passed at a heap of 256 MiB.
 
 **Test.** `NodeConfigTest.smallServerGetsACollectorThatCompactsLargeArrays`.
 
-Concurrent large rows [exhausted that heap](bug-large-appends-exhaust-heap.md) in a later test.
+Concurrent large rows [exhausted that heap](large-appends-exhaust-heap.md) in a later test.

@@ -1,6 +1,6 @@
 # Admitted ranges with long bounds exhausted a server's heap
 
-**Found by** a model-run test of the merges at a run budget of 0, which attacked [the larger range budget](bug-range-budget-refuses-ranges-that-fit.md).
+**Found by** a model-run test of the merges at a run budget of 0, which attacked [the larger range budget](range-budget-refuses-ranges-that-fit.md).
 
 **Symptom.** Four servers with `memory=256MiB` held 6,600 ranges with bounds of 4,000 bytes. After two were down for 20 s and a third was evicted, one received 3,874 ranges and exited with `OutOfMemoryError`.
 

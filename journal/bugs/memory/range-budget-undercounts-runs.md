@@ -4,7 +4,7 @@
 
 **Symptom.** A server with 3,000 ranges and 15,336 runs had 137 MB of live heap, but its ranges counted as 62 MB. No server failed.
 
-**Cause.** `ServerRangeBudget` assumed 3 KiB for a run, while [its garbage estimate](bug-garbage-never-removed.md) alone had grown to between 4 and 10 KiB.
+**Cause.** `ServerRangeBudget` assumed 3 KiB for a run, while [its garbage estimate](../server/garbage-never-removed.md) alone had grown to between 4 and 10 KiB.
 
 **Fix.** `GarbageEstimate` packs an item into 8 bytes instead of 20, and a run counts as 4 KiB. Counting 8 KiB instead would have stopped splits at 60,000 ranges of 80 runs on 300 servers.
 With 13,504 runs, the same load left 95 MB of live heap, caches and memtables included, and the ranges counted as 71 MB.

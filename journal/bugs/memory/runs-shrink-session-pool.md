@@ -1,6 +1,6 @@
 # The runs of idle ranges shrank the session pool, and writes failed
 
-**Found by** a model-run test of the memory area, which attacked [the larger range budget](bug-range-budget-refuses-ranges-that-fit.md).
+**Found by** a model-run test of the memory area, which attacked [the larger range budget](range-budget-refuses-ranges-that-fit.md).
 
 **Symptom.** Four servers with `memory=256MiB` held 14,000 ranges with two runs each, which the earlier budget admitted too. After a kill, 58,000 increments of 400 clients timed out; before that change, none did.
 

@@ -4,7 +4,7 @@
 
 **Symptom.** Another client's puts of 10 MB, on a fast link, failed as UNKNOWN after 30 s.
 
-**Cause.** Since [an earlier fix](bug-concurrent-large-puts-reset-connections.md), a frame reserves its whole length. The slow frames held all memory for a minute, while the fast client's connection was paused.
+**Cause.** Since [an earlier fix](concurrent-large-puts-reset-connections.md), a frame reserves its whole length. The slow frames held all memory for a minute, while the fast client's connection was paused.
 
 **Fix.** Once a frame has held memory for 5 s while others waited, `LargeFrameQueue` probes the waiting frames one at a time, newest first. Each is read for as long as its rate would complete it in 5 s.
 A slower one is paused again, and keeps its bytes and its position. Closing slow senders would fail their puts instead. Charging memory as it arrives would let many frames stall half complete.

@@ -6,7 +6,7 @@
 
 **Cause.** A run cannot be dropped while an older one has a live cell, which it may hide. Runs of different closed windows were never merged, so only expiry bounded their number. Nothing counted a scan's buffers for each run.
 
-**Fix.** `CompactionPolicy.findDeferredExpiryMerge` merges the runs that were written over a time to live ago, from the oldest with a live row on, which removes their expired cells. It is due when the later runs exceed a quarter of the input, or at the maximum fan-in. Scans [reserve their buffers](bug-selective-scans-exhaust-heap.md).
+**Fix.** `CompactionPolicy.findDeferredExpiryMerge` merges the runs that were written over a time to live ago, from the oldest with a live row on, which removes their expired cells. It is due when the later runs exceed a quarter of the input, or at the maximum fan-in. Scans [reserve their buffers](selective-scans-exhaust-heap.md).
 
 **Cost.** While a future cell lives, expired runs of its range are read once instead of dropped.
 

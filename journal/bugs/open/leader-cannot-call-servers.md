@@ -4,7 +4,7 @@
 
 **Symptom.** Heartbeats arrive, but the leader cannot open connections to the servers. It then has no clock vote, so a restarted server may never open its ranges.
 
-**Cause.** [The rule for resigning](bug-leader-without-servers.md) counted only incoming calls.
+**Cause.** [The rule for resigning](../coordinator/leader-without-servers.md) counted only incoming calls.
 
 **Fix.** If most servers that send heartbeats answer no clock request, the leader has each standby ping them. It resigns after five polls in which a standby with as many callers reached a majority in this way.
 If no coordinator can call the servers, none resigns. Nor does a leader that misses only a minority, because two such coordinators would alternate.

@@ -1,6 +1,6 @@
 # A purge near the range limit refuses writes for longer than their timeout
 
-- **Found by** a model-run test of the range limit, after [the fix of an indefinite refusal](bug-purge-stops-all-writes.md).
+- **Found by** a model-run test of the range limit, after [the fix of an indefinite refusal](../backup/purge-stops-all-writes.md).
 - **Symptom:** three servers with `memory=256MiB` held 18,000 ranges, each with two rows with idempotency keys, one of them deleted. During their purge, writes to another table were refused ("the metadata is too large") for 30 to 40 s on a busy machine, so an increment failed with `NOT_APPLIED`. Writes resumed by themselves. 634ae87d refused them for 25 s and 37 s.
 - **Cause:** from the code and the merge counts, `RangePurger.advancePurges` starts all ranges at once. Each checkpoint flush adds a run, and each purge leaves three files until the next merge. `CompactionScheduler.hasCapacity` ignores the run budget, so the runs exceed the limit at which `ServerRangeBudget` stops writes.
 - **Open:** no fix was tried. At a run budget of 0, a server could bound its purges in progress, including their flushes, and start none while a small merge is due.

@@ -1,6 +1,6 @@
 # Healthy ranges stall after a rack's loss
 
-**Found by** the runs on 30 machines in [rack-loss.md](rack-loss.md), where they stalled for 6 to 8 s.
+**Found by** the runs on 30 machines in [rack-loss.md](../../design/failover/rack-loss.md), where they stalled for 6 to 8 s.
 
 **Attempts.** Twelve servers of 512 MiB in three racks ran on one machine, with 240 ranges. Clients wrote 1 KB puts and 20% increments. SIGSTOP paused one rack and
 the active coordinator. Each row is one run, beside other work with a load average of 30 to 100.
@@ -17,4 +17,4 @@ the active coordinator. Each row is one run, beside other work with a load avera
 and not to a wait for those ranges. A range that has closed for a move does wait for the next coordinator.
 
 **Open.** No wait of a healthy range on a failed one was found, so nothing was changed. A lower priority for replays would lengthen the failover. A
-[simulated failover](open-bug-tests.md) on busy CPUs shows such a stall.
+[simulated failover](../../design/testing/open-bug-tests.md) on busy CPUs shows such a stall.

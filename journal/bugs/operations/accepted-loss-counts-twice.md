@@ -1,6 +1,6 @@
 # After `accept-loss`, a retry or a replay counted twice
 
-**Found by** a model-run review of [replica-evidence.md](replica-evidence.md), where a replay overbilled by 6.3%.
+**Found by** a model-run review of [replica-evidence.md](../../design/operations/replica-evidence.md), where a replay overbilled by 6.3%.
 
 **Symptom.** An increment by 1 is flushed, an increment by 10 is logged, and the run is lost. After `accept-loss` the counter is 11. A retry of the first
 increment, or a replay with its idempotency key, made it 12. `resolve` called it `NOT_APPLIED`, which invites a repetition.
@@ -19,7 +19,7 @@ and a lost open segment's window ends only at the acceptance. `accept-loss` wait
 
 **What remains.**
 
-- Nothing that survives tells a key without an event time from a new key, so all are [refused until `finish-repair`](operator-overrides.md).
+- Nothing that survives tells a key without an event time from a new key, so all are [refused until `finish-repair`](../../design/operations/operator-overrides.md).
 - An event time that was in the future when a lost *log* stored it; a run's summary records that lead.
 - Older values and deleted rows reappear. The overwrite or delete is itself the accepted loss, and nothing remains that names its row.
 - Losses that an earlier release accepted have no bound.

@@ -5,7 +5,7 @@
 **Symptom.** Reads worked until a client called `resolve` or `close`. Then all reads timed out until space was freed.
 
 **Cause.** Both logged a record although the cluster was full. Its group could not commit, and a read waits for all appended groups. The trigger `resolve` came with
-[an earlier fix](bug-resolve-in-full-cluster.md).
+[an earlier fix](resolve-in-full-cluster.md).
 
 **Fix.** An owner cannot know whether an append will find space, so it logs no resolve, acknowledgement or release in a full cluster. A retained outcome answers a resolve without a record.
 Acknowledged outcomes are dropped only from the heap, and the mark of a released session stays until it expires.

@@ -8,6 +8,6 @@
 
 **Fix.** An open range answers duplicates and resolves also while the disks or the metadata are full. A resolve behind a write that fails for full disks is retried.
 
-**Limit.** While the disks are full, a write without a retained outcome [stays UNKNOWN](bug-resolve-blocks-reads-on-full-disk.md).
+**Limit.** While the disks are full, a write without a retained outcome [stays UNKNOWN](resolve-blocks-reads-on-full-disk.md).
 
 **Tests:** `FullDiskScenarioTest.resolveDecidesAWriteInAFullCluster` and `retryOfAnAppliedWriteSucceedsInAFullCluster`.

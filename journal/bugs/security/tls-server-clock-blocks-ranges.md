@@ -4,7 +4,7 @@
 
 **Symptom:** New clients' writes to that server timed out, and nothing failed over.
 
-**Cause:** That of [the leader's clock](bug-tls-leader-clock-locks-out-servers.md). A running client also took one server's refusal of a map request for the
+**Cause:** That of [the leader's clock](tls-leader-clock-locks-out-servers.md). A running client also took one server's refusal of a map request for the
 whole cluster's, and failed its waiting calls.
 
 **Fix:** A certificate's start is no longer enforced. `Locator` asks the other live servers, up to 16, before it reports a refusal.

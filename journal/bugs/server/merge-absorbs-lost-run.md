@@ -1,6 +1,6 @@
 # A merge absorbs a lost run, and makes a healthy neighbor unreadable
 
-**Found by** a model-run review of [range-merges.md](range-merges.md). It was reproduced in the simulator only.
+**Found by** a model-run review of [range-merges.md](../../design/operations/range-merges.md). It was reproduced in the simulator only.
 
 **Symptom.** All replicas of one run were deleted while the cluster was down. After the restart its idle range merged, and a get of the neighbor's row failed
 with "no replica of run".

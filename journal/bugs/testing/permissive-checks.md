@@ -13,8 +13,8 @@
 | Failing requests for 3 minutes after healing | 30 s, unless most clocks were wrong | The longest in 395 seeds was under 10 s. |
 | Any failure on healthy ranges | None, and at most 4.6 s, while one random server has a random fault | `SLOW_SERVER_FILLS_BUFFER` |
 
-The tighter limit on late writes led to [one product bug](bug-late-write-with-clock-skew.md).
+The tighter limit on late writes led to [one product bug](../time/late-write-with-clock-skew.md).
 
 `ClientApiTest` now repeats its close until no row is retried, instead of skipping an assertion. `FaultSuiteTest` also runs with small sizes.
 `CertificateExpiryTest`, `LocalClusterTest`, `UnknownServerTest` and `ClientFailureApiTest` needed a setup step to finish within a short time. None was seen to fail.
-They now repeat that step, or allow it more time. [A second review](bug-weakened-checks.md) tightened more checks.
+They now repeat that step, or allow it more time. [A second review](weakened-checks.md) tightened more checks.

@@ -25,7 +25,7 @@ correction of a setback (24 seeds), and logs that avoid only the last suspect (1
 | `SnapshotMemoryScenarioTest` | Snapshots against the default budget | A test with 256 MiB |
 | `TableChangeScenarioTest` | A partition before the command | A test of its own, through another server |
 
-`StallPolicyTest` is exact, and unchanged. Its former bound of 1.5 buffers was the cause of [a bug](bug-successive-failures-block-write.md).
+`StallPolicyTest` is exact, and unchanged. Its former bound of 1.5 buffers was the cause of [a bug](../client/successive-failures-block-write.md).
 
 A third review found product changes that no test needed. Each of these tests fails without the change:
 

@@ -19,11 +19,11 @@ After a restart of all nodes, nothing distinguishes wrong clocks from an outage.
 - A true forward step, as after a suspension of all machines, is ignored until all nodes have been stopped together. `status` reports it.
 - `HeartbeatResponse`, `ClusterTime`, `ReadClockResponse` and `ClockStatus` have new fields.
 
-**Limit.** If all servers and the active coordinator restart with most clocks ahead, timestamps take that time, since a true outage requires it. New ones [follow the correction](cell-timestamps.md#after-a-correction-of-the-clocks).
-Floors [mostly do not](bug-corrected-clocks-block-writes.md).
+**Limit.** If all servers and the active coordinator restart with most clocks ahead, timestamps take that time, since a true outage requires it. New ones [follow the correction](../../design/storage/cell-timestamps.md#after-a-correction-of-the-clocks).
+Floors [mostly do not](../open/corrected-clocks-block-writes.md).
 
 **Tests.** `ClockStepScenarioTest`. Tests that moved the cluster time with a forward step now use a setback and its end. The two scenarios that detect a faulty vote
 now use fast clocks, whose small steps only the vote can reject.
 
-Three tests required immediate expiry after a long outage, which this fix gives up. The one with 8 days failed until [`confirm-time`](time-confirmation.md) replaced the slow catch-up; `WrongClockScenarioTest` and
+Three tests required immediate expiry after a long outage, which this fix gives up. The one with 8 days failed until [`confirm-time`](../../design/coordinator/time-confirmation.md) replaced the slow catch-up; `WrongClockScenarioTest` and
 `ClusterTimeTest` keep an outage of 8 minutes. `UpgradeTest` checks that such rows and their timestamps are intact, and then expires them with a shorter time to live.

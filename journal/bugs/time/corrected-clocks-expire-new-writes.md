@@ -4,11 +4,11 @@
 
 **Symptom.** A row with a time to live of 8 minutes was gone after 37 s, and a keyed increment counted twice. Before the restart, restores timed out.
 
-**Cause.** While [a step is rejected](bug-clock-jump-failover.md), timestamps lag by its length. After the restart, expiry counted the step as age.
+**Cause.** While [a step is rejected](clock-jump-failover.md), timestamps lag by its length. After the restart, expiry counted the step as age.
 Restores compared the vote's stepped upper bound with the continuous time.
 
 **Fix.** The coordinator commits the rejected step's length. With the next precise vote that it accepts, it gives each table an expiry pause of at most that length, before
-expiry advances. During a rejected step, restores use the measured time. Since cluster version 2, [`confirm-time`](time-confirmation.md) adds the pause instead, and needs no restart.
+expiry advances. During a rejected step, restores use the measured time. Since cluster version 2, [`confirm-time`](../../design/coordinator/time-confirmation.md) adds the pause instead, and needs no restart.
 
 **Cost.**
 - After a suspension of all machines, older cells expire late by its length. So can later puts with a timestamp before the restart.

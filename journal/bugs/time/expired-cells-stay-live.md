@@ -13,4 +13,4 @@ Hiding such cells was rejected: the next owner, or a time to live that was raise
 
 **Cost.** Without a coordinator, those requests time out, as does a scan that reaches such a cell. A waiting mutation delays its client's later writes to that range.
 
-**Tests.** `LateExpiryScenarioTest`. What remains is in [late expiry after an outage](bug-outage-returns-expired-cells.md).
+**Tests.** `LateExpiryScenarioTest`. What remains is in [late expiry after an outage](outage-returns-expired-cells.md).

@@ -4,7 +4,7 @@
 
 **How it showed.** A lost run had a cell 23 hours ahead. For that long, new keys with the current event time got `KEY_EXPIRED`.
 
-**Cause.** The [loss bound](bug-accepted-loss-counts-twice.md) included the timestamps of cells.
+**Cause.** The [loss bound](../operations/accepted-loss-counts-twice.md) included the timestamps of cells.
 
 **Fix.** It includes only event times.
 

@@ -6,6 +6,6 @@
 
 **Cause.** `CompactionPolicy` drops only a prefix of the runs, and a run's expiry is deferred to the highest timestamp of any older run, whatever its keys.
 
-**Fix.** Such runs are [merged with the older ones](bug-unmerged-runs-exhaust-heap.md), which removes their expired cells. That costs one read of each.
+**Fix.** Such runs are [merged with the older ones](../memory/unmerged-runs-exhaust-heap.md), which removes their expired cells. That costs one read of each.
 
 **Tests.** `DeferredExpiryTest` and `FullDiskScenarioTest.expiredRunsAreDroppedAfterAPutWithAFutureTimestamp`.

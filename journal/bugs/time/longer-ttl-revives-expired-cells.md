@@ -12,7 +12,7 @@ After a rejected clock step, only a precise vote does, as a later model-run test
 and by a snapshot's restore. Such a change, and a snapshot of a table with a time to live, now wait until a vote of the term may advance expiry.
 
 **Cost.** Such a change needs a majority of the servers' clocks, or a server that has the time. After a rejected step and a change of coordinator, it and those snapshots need a quorum of clocks.
-It does not wait for [late expiry](bug-outage-returns-expired-cells.md),
+It does not wait for [late expiry](outage-returns-expired-cells.md),
 where a longer time to live is how an operator protects cells from wrong clocks.
 
 **Test.** `LateExpiryScenarioTest.longerLifetimesBeforeTheFirstVoteReviveNothing`, `longerTimeToLiveAfterARejectedStepRevivesNothing` and `restoreOfASnapshotAfterARejectedStepRevivesNothing`.

@@ -4,7 +4,7 @@
 
 **Symptom.** A get returned a cell that was 2 hours past its time to live, and `table purge` succeeded while three files held it.
 
-**Cause.** After a restart of all nodes, expiry [catches up slowly](bug-clock-jump-failover.md), and a purge used that late time.
+**Cause.** After a restart of all nodes, expiry [catches up slowly](clock-jump-failover.md), and a purge used that late time.
 
 **Fix.** Such a purge erases everything else, and ends with `PURGE_INCOMPLETE`. A first version expired the cells by the voted time instead. A second model-run attempt
 showed that it deleted live rows after a restart with wrong clocks. A third showed a false success before a term's first vote, for which the purge now waits.
@@ -18,6 +18,6 @@ Refusing them for a minute, and then trusting the clocks, was rejected too: a st
 A snapshot records the lifetimes that remain by the late time, so a purge of its restored table keeps those cells.
 A shorter outage also delays expiry until a quorum of clocks is back.
 
-From cluster version 2 on, such reads fail until [`confirm-time`](time-confirmation.md).
+From cluster version 2 on, such reads fail until [`confirm-time`](../../design/coordinator/time-confirmation.md).
 
 **Tests.** `LateExpiryScenarioTest.purgeIsIncompleteUntilExpiryHasCaughtUp`.

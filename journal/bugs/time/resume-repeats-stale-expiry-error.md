@@ -2,7 +2,7 @@
 
 **Found by** a model-run test of the operator's tools.
 
-**How it showed.** A purge failed for both a snapshot and [late expiry](bug-outage-returns-expired-cells.md). With both causes gone, the first `--resume` failed again.
+**How it showed.** A purge failed for both a snapshot and [late expiry](outage-returns-expired-cells.md). With both causes gone, the first `--resume` failed again.
 
 **Cause.** The snapshot left the purge unfinished, so the resume continued it and returned its stored flag.
 

@@ -11,7 +11,7 @@ After the coordinators start, a cell whose time to live ended in the outage is r
 by a restart, a cell expired early on all three seeds. That is the worse error, because an idempotency key that expires early lets a replay count twice.
 The servers' measured time and expiry limit are no evidence either: a term can raise both to the stepped time before it commits the pause.
 
-**Fix.** Only [`confirm-time`](time-confirmation.md) adds the pause. Servers that ran through the outage have measured it, so no gap remains.
+**Fix.** Only [`confirm-time`](../../design/coordinator/time-confirmation.md) adds the pause. Servers that ran through the outage have measured it, so no gap remains.
 After a restart of all nodes, the two cases are indistinguishable, and the operator chooses with `--discard-step`.
 
 **Test.** `AcceptedClockStepScenarioTest.stepRevertedWithoutACoordinatorDelaysNoExpiry` and `partlyRevertedStepExpiresNothingEarlyAfterARestart`, which fails with the attempt.

@@ -1,6 +1,6 @@
 # Client: the clock behind deadlines
 
-The median described here was later replaced: servers now report [one cluster time](cluster-time.md). The floor on deadlines has also changed there.
+The median described here was later replaced: servers now report [one cluster time](../coordinator/cluster-time.md). The floor on deadlines has also changed there.
 
 ## Problem
 

@@ -23,7 +23,7 @@ until the listener has returned for all failures so far.
 ### Problem
 
 The thread was the wrong owner, and whether the application had seen a failure was a guess. About 20 bugs followed. Three were open: a nested pool task
-[took the failure](bug-nested-flush-takes-failure.md), `applyToEither` [hid one from `close`](bug-either-stage-hides-flush-failures.md), and a `FlushException` listed only 1,000 failures,
+[took the failure](../../bugs/client/nested-flush-takes-failure.md), `applyToEither` [hid one from `close`](../../bugs/client/either-stage-hides-flush-failures.md), and a `FlushException` listed only 1,000 failures,
 so repeating its list and flushing succeeded without the rest.
 
 ### Options

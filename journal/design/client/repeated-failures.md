@@ -3,7 +3,7 @@
 ## Problem
 
 A failure reaches its future, the listener and up to two flushes, and each recipient may repeat it. An increment must still count once. The client deduplicated only increments and appends, and `RowHistory` guessed
-from the puts and deletes in between whether a further repetition was intended. Each refinement ([1](bug-joined-repetition-reorders-writes.md), [2](bug-repeated-increment-outlives-reset.md)) left another wrong counter.
+from the puts and deletes in between whether a further repetition was intended. Each refinement ([1](../../bugs/client/joined-repetition-reorders-writes.md), [2](../../bugs/server/repeated-increment-outlives-reset.md)) left another wrong counter.
 
 No guess can work. For the calls copy, reset, copy, one test expected the increment to apply again and another forbade it.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-On [300 servers](where-time-goes.md), starved machines dropped packets, and single writes waited for 10 s and more while their server measured 0.7 s. A client sends each server about one packet a second,
+On [300 servers](../../measurements/where-time-goes.md), starved machines dropped packets, and single writes waited for 10 s and more while their server measured 0.7 s. A client sends each server about one packet a second,
 so no later packet reveals a loss. TCP waits 200 ms, and doubles that after each further loss. One of the 30-server run's generators failed 25 writes while its network dropped packets.
 
 ## Options

@@ -35,7 +35,7 @@ Reaching 1.5 times the limit needs about five of the seven hand-offs to go. None
 |---|---|---|
 | The loop sends replies itself | 1 | Netty closes a socket on the relay's thread, so a reply could reach a reused descriptor: another client. |
 | Move a synchronous connection to the loop | 2 | Its keep-alives would wait behind a busy loop, and frames would have to stay ordered across the move. |
-| Write the log on the loop | 2 | A stalled disk would stop the loop that must detect it. See [log-replica-cost.md](log-replica-cost.md). |
+| Write the log on the loop | 2 | A stalled disk would stop the loop that must detect it. See [log-replica-cost.md](../log/log-replica-cost.md). |
 | Spin while a commit is pending | 3 | Four threads would each spin for about 0.5 ms per write, which doubles its CPU. |
 | A thread in `join` completes its own future | 1 | Nothing for a writer that uses a callback, as the benchmark does. |
 
@@ -50,6 +50,6 @@ Pre-writes of 64 KiB while groups are small were tried, and dropped:
 | ... p99 | 8.1, 8.0, 8.0 | 6.4, 7.3, 6.5 |
 | A C loop of synced 4 KiB writes on a shared disk: p99 | 3.0, 1.9, 1.5 | 1.7, 1.4, 1.5 |
 
-The second column of the first test also had the changes in [server-cpu.md](server-cpu.md), so neither difference is certain. Without
+The second column of the first test also had the changes in [server-cpu.md](../../measurements/server-cpu.md), so neither difference is certain. Without
 any pre-write, the C loop's p99 was 1.6 to 2.5 ms. Pre-writes thus explain a small part of the tail at most. The rest is not
 explained. The servers used 0.9 to 1.3 cores for 700 writes a second, so compaction after the preceding load is the next suspect.

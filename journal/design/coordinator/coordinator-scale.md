@@ -49,7 +49,7 @@ opening a session and reading the database 0.2 s, and building the indexes 1.4 s
 map takes 31% of it, decoding 23%, and file references 13%. On 300 real machines it was 1.3 s of about 6 s; that run's logs do not
 explain the rest. A standby that kept its indexes current would save it, at the cost of a second path for every change of metadata.
 That was not built, because writes and reads continue during a failover, and only a second failure has to wait for it.
-[rack-loss.md](rack-loss.md) later shortened the failover in another way.
+[rack-loss.md](../failover/rack-loss.md) later shortened the failover in another way.
 
 ## What broke
 

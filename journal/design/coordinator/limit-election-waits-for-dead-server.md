@@ -10,7 +10,7 @@
 2. A and B committed version 6 while C lagged, only S acted on it and saved writes, and B's disk then rolled back.
 
 The second is within the fault model, because only one coordinator lost data. Any rule that elects B or C in the first discards version 6 in the second, and with it
-[the writes that only it describes](bug-stale-metadata-wins.md). Committing on all three coordinators would exclude the second run, but then any one that is down stops every commit.
+[the writes that only it describes](../../bugs/coordinator/stale-metadata-wins.md). Committing on all three coordinators would exclude the second run, but then any one that is down stops every commit.
 
 **What could be tried.** The argument assumes three coordinators, and does not cover these related limits. None of these was tried.
 

@@ -6,7 +6,7 @@ After all nodes have stopped, a long outage and fast clocks look identical. The 
 
 - It closed the gap at twice real time. With fast clocks, cells expired early. With correct clocks, reads, conditions and increments treated expired cells as live for as long as the outage had lasted.
   Two tests had their outage shortened from eight days to eight minutes because of that.
-- It took the next gap after a rejected step for that step. If the step had been reverted without a coordinator, expiry was [late by the outage](bug-reverted-step-pauses-expiry.md).
+- It took the next gap after a rejected step for that step. If the step had been reverted without a coordinator, expiry was [late by the outage](../../bugs/time/reverted-step-pauses-expiry.md).
 
 ## Options
 
@@ -50,6 +50,6 @@ The other six each have one reader that no other value can serve: the two bounds
 - A running cluster cannot distinguish a correction from a wrong step. It keeps the measured time, and reports the step.
 - Clocks under 15 minutes ahead at a restart of all nodes look like a short outage.
 - Only the term that has rejected a step can see its reversal. After a restart, the remaining gap may be the outage or a part of the step, so the operator decides with `--discard-step`.
-- A purge can still [wait for a deadline](bug-purge-hangs-after-clock-correction.md) that fast clocks have set.
+- A purge can still [wait for a deadline](../../bugs/open/purge-hangs-after-clock-correction.md) that fast clocks have set.
 
 **Tests.** `TimeConfirmationScenarioTest`, `AcceptedClockStepScenarioTest`, `RandomTimeGapScenarioTest`, and `UpgradeTest` on real processes.

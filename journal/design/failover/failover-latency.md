@@ -46,7 +46,7 @@ Three more changes were not measured alone:
 - A recovering range asks for a retry after 8 ms for each range that its server still recovers, up to 300 ms. A failover then
   added 18,000 write requests in all. The earlier delay allows 100,000 a second, by calculation.
 - A server encodes a map update once. It had encoded the same 200 routes for each of 800 waiting clients, in one task.
-- There is one optimizing compiler thread, with less inlining ([server-cpu.md](server-cpu.md)).
+- There is one optimizing compiler thread, with less inlining ([server-cpu.md](../../measurements/server-cpu.md)).
 
 All of them together, on the quiet 32-core machine with six servers; three runs each, in rotation:
 
@@ -61,7 +61,7 @@ Every run had 1.00 location request per client.
 
 ## Decisions
 
-- The lower thread priorities were removed later ([cold-start.md](cold-start.md#thread-priorities)).
+- The lower thread priorities were removed later ([cold-start.md](../runtime/cold-start.md#thread-priorities)).
 - Keeping untaken branches gains nothing on a machine with idle cores, and costs no measurable CPU. It stays for the busy one.
 - Half the log costs about 7% of the servers' CPU, and later more compaction. `max-log-size` offers that trade.
 - Without the optimizing compiler, failover is best of all, and the fleet shape cost 3% more CPU in its first minute. It was not
@@ -87,7 +87,7 @@ CPU, or about 85 ms on each of eight holders. A resident reserve would remove th
 The fleet shape at 40,000 rows/s, at commit `2f5b883`. Each fault ran three times, each on a new cluster, and the cells give the range. They
 cover the 20 s from 5 s before the fault. No write or read of the 4,000 clients failed.
 
-![Rate and latency during three faults](faults.svg)
+![Rate and latency during three faults](../../measurements/images/faults.svg)
 
 | Fault | Longest stall of its ranges | Other ranges, p99 | Other ranges, max | Location requests per client |
 |---|---|---|---|---|
@@ -105,7 +105,7 @@ their share were refused, up to 2,579 in a run. Their other rows had no error:
 | Max, ms | 86-156 | 172-393 | 28-33 |
 
 The other ranges are slowest in the second of the recovery, when their p99 reaches about 200 ms. Faults in quick succession cost more. In two runs with a
-pause 30 s after a SIGKILL, the other ranges' maximum was 0.8 s. [Scale](earlier-scale-runs.md) has failover on separate, busier machines.
+pause 30 s after a SIGKILL, the other ranges' maximum was 0.8 s. [Scale](../../measurements/earlier-scale-runs.md) has failover on separate, busier machines.
 
 ```sh
 benchmark-hbase/compare run --dir /tmp/compare --output results --server-cpus 0-11 --client-cpus 12-27 --systems rowshard \

@@ -3,7 +3,7 @@
 ## Problem
 
 Fencing makes any eviction safe, so the only question is cost. A late one stalls writes. A needless one replays a log and
-loads the other servers, which can make them late too. [The coordinator](../docs/coordinator.md) lists the resulting rules.
+loads the other servers, which can make them late too. [The coordinator](../../../docs/internals/coordinator.md) lists the resulting rules.
 [Capacities and one budget](slow-servers.md) have since replaced the rules for slow servers, racks and balancing. The times here are from the simulator, in `FailureDetectionTest` and `BalancerTest`.
 
 ## Decisions

@@ -10,8 +10,8 @@
 2. Group 6 was saved, the disks of A and B rolled back, and C is intact but slow to start.
 
 The second is within the fault model, because one replica is intact. Any rule that opens the ranges in the first, after whatever timeout, loses group 6 in the second.
-[An earlier rule](replica-evidence.md) that did not wait for all files lost 50 of 100 saved rows. Only C's file, or an operator who knows that it is gone, separates the runs.
+[An earlier rule](../operations/replica-evidence.md) that did not wait for all files lost 50 of 100 saved rows. Only C's file, or an operator who knows that it is gone, separates the runs.
 Likewise, if the only running replica acknowledged group 6 but cannot read it, that group may be saved, so opening without it may lose it.
 
 **Scope.** The argument assumes that only three machines learn of a write before its reply, and that two disks may roll back. A fourth synced record of each group would allow one absent machine, at a cost to every write.
-Assuming at most one rollback would too, but weakens the fault model. A [clean stop](clean-stop.md) already avoids the wait.
+Assuming at most one rollback would too, but weakens the fault model. A [clean stop](../operations/clean-stop.md) already avoids the wait.

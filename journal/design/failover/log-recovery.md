@@ -30,7 +30,7 @@ In a real server, the C2 compiler took 66% of all CPU in the 1.5 s after a peer 
 
 Cold rounds usually read every segment from two disks. A fixed 30 ms wait for the preferred holder and a
 hedge after 400 ms both expired while the code was still being compiled. The wait now counts from the
-other holders' answers, and the hedge became 800 ms, and later 2.4 s ([scale.md](scale.md#100-servers)).
+other holders' answers, and the hedge became 800 ms, and later 2.4 s ([scale.md](../../measurements/scale.md#100-servers)).
 
 ## A damaged replica that is still running
 

@@ -29,7 +29,7 @@ within 4 s of the end of the fault, because its owner never stops retrying. With
 ## Not covered
 
 A server with a lasting local error received a few ranges after each quarantine. It now repeats its last failed read, and its quarantine lasts until that succeeds (`QuarantineScenarioTest`).
-An error that is no read, or a new log or coordinator, still lets the quarantine end. A [later fix](bug-hung-open-keeps-range.md) covers a flush that never ends. The random simulation reaches the move in about 2% of seeds.
+An error that is no read, or a new log or coordinator, still lets the quarantine end. A [later fix](../../bugs/failover/hung-open-keeps-range.md) covers a flush that never ends. The random simulation reaches the move in about 2% of seeds.
 
 ## The resulting limits
 

@@ -38,7 +38,7 @@ The rest was saturation: a survivor's JVM got 1.2 cores, and its event loop 0.37
 
 | Load on one survivor | Change |
 |---|---|
-| Up to 4,300 empty credit responses a second, and an avalanche of credit requests | See [flow control](flow-control.md#credits-that-caused-the-overload). |
+| Up to 4,300 empty credit responses a second, and an avalanche of credit requests | See [flow control](../server/flow-control.md#credits-that-caused-the-overload). |
 | Paced flushes, and those that release degraded segments, beside the replays | They wait while the server replays. Flushes that a limit requires continue, so the log grows by a quarter at most. |
 | 2.7 location requests per client when the rack returned | A poll for evictions ignores the return of an evicted server. |
 
@@ -121,7 +121,7 @@ have run without interruption for the grace period. Witnesses now come from othe
 
 A follower now leaves a silent leader after 0.75 s. ZooKeeper's `syncLimit` stays at 2.5 s, because it also bounds a follower's sync.
 The cost is an election after a pause of the leader above about 0.7 s. Each standby also indexes its own replica during the election. The winner
-uses the result only if its entries equal the term's verified entries, so the rules of [metadata-verification.md](metadata-verification.md) are unchanged.
+uses the result only if its entries equal the term's verified entries, so the rules of [metadata-verification.md](../coordinator/metadata-verification.md) are unchanged.
 
 `FleetLoad` with 300 servers and 60,000 ranges, alternating runs, on 32 shared cores with a load average of 30 to 66:
 

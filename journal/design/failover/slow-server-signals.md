@@ -24,7 +24,7 @@ The estimate misses packets that a starved machine drops below its sockets. The 
 
 ## Followers
 
-The adaptive allowance of [late-replicas.md](late-replicas.md) rose with the stalls of other servers. On 300 machines the median switch came after 155 ms, and one in ten after 474 ms.
+The adaptive allowance of [late-replicas.md](../log/late-replicas.md) rose with the stalls of other servers. On 300 machines the median switch came after 155 ms, and one in ten after 474 ms.
 
 The figures are simulated: 30 servers in three racks, a group every 24 ms, and owners without stalls. Each other server loses a random share of its CPU in pauses of 5 to 150 ms,
 12% at the median and at most 63%. Then five servers lose power. There were four seeds of 30 s.

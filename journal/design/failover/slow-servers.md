@@ -2,11 +2,11 @@
 
 ## Problem
 
-Every client writes to every server, so the slowest servers set everyone's tail. On 300 shared machines the [p99 was over 1 s without a fault](where-time-goes.md).
+Every client writes to every server, so the slowest servers set everyone's tail. On 300 shared machines the [p99 was over 1 s without a fault](../../measurements/where-time-goes.md).
 The old policy waited 10 s, shed a quarter of a server's ranges every 2.5 s, and could displace only 3% of the fleet. A planned move off a starved owner
 stalled longer than its eviction. Its rules had become exceptions to each other: four limits on cascades, and three tiers of timeouts for the whole cluster.
 
-[The coordinator](../docs/coordinator.md#failure-detection) lists the resulting rules. [The signals](slow-server-signals.md) have their own entry.
+[The coordinator](../../../docs/internals/coordinator.md#failure-detection) lists the resulting rules. [The signals](slow-server-signals.md) have their own entry.
 
 ## Design
 

@@ -5,7 +5,7 @@ machines, commit 0793b80 stalled puts for 3.8 s after one power loss, and 4.2 mi
 Tuning the replay had not closed the gap ([failover-latency.md](failover-latency.md)).
 
 **Decision.** A new owner logs and acknowledges puts and deletes once the earlier logs are fenced, and applies them after the open.
-[Architecture](../docs/architecture.md#range-lifecycle) has the steps. A pending record is an ordinary log record, so the owner and any
+[Architecture](../../../docs/internals/architecture.md#range-lifecycle) has the steps. A pending record is an ordinary log record, so the owner and any
 successor apply it with the same code. Failovers, restarts, moves and splits share the path.
 
 | Question | Chosen | Rejected, and why |
@@ -36,8 +36,8 @@ an unlisted range, which had been harmless before the open, and now discarded ac
 | Duplicates | Every replay skips a record at or below its session's mark. The manifest has the sessions' expiry floor, which is checked before logging. |
 | Timestamps | A replay raises them to the range's newest, so that expiry never reveals an overwritten cell. |
 | Order | A mutation that needs the replay is refused with the rest of its batch, and raises the replay's priority. |
-| Bounds | A range takes 16 MiB, within the [pending pool](../docs/admission.md#memory). A chain has two pending logs, so a third owner in a row takes none. |
-| A replay that fails | If the range must move, the owner closes its log, which becomes an earlier log of the chain. If the log must shrink, it now [copies the records](bug-one-replay-fails-over-all-ranges.md). |
+| Bounds | A range takes 16 MiB, within the [pending pool](../../../docs/internals/admission.md#memory). A chain has two pending logs, so a third owner in a row takes none. |
+| A replay that fails | If the range must move, the owner closes its log, which becomes an earlier log of the chain. If the log must shrink, it now [copies the records](../../bugs/open/one-replay-fails-over-all-ranges.md). |
 
 **Found by seed 4008156 at `b72c24d4`,** one of about 20,000. Each recovery decided the uncommitted tail by itself, which had been safe while an
 owner acknowledged nothing before its flush. But an evicted owner can still append to its own replica after the fence. After a restart of all

@@ -10,7 +10,7 @@ about 100 µs per row on the test machines, against a roofline of 37 µs. The pr
 
 Three servers, 4,000 clients and 20,000 rows/s on one 8-core VM, servers on four cores; 30 s ramp, 60 s warm-up, 35 s
 measured. Each pair ran back to back on the same VM, **once**, and the three VMs differed by 20% among themselves. Differences
-below about 5% mean nothing. The alternating runs of the whole gain are in [baseline.md](baseline.md).
+below about 5% mean nothing. The alternating runs of the whole gain are in [baseline.md](../../measurements/baseline.md).
 
 | Change, by itself | Rows per CPU second | Other effects |
 |---|---|---|

@@ -43,9 +43,9 @@ that none is late. It gets four times their latency and at least 30 ms.
 
 On 30 overloaded machines that limit still caused 800 switches in one run, most after 150 ms or more. So the allowance is also
 four times the recent peak of each call's *second* acknowledgement, without a limit. One slow server cannot raise that peak. A pause of
-the owner can, so it halves every second. With a factor of two, the same run had 470 switches. [disk-scheduling.md](disk-scheduling.md) has the other rules against repeated work.
+the owner can, so it halves every second. With a factor of two, the same run had 470 switches. [disk-scheduling.md](../storage/disk-scheduling.md) has the other rules against repeated work.
 
-The price was that a pause in a noisy cluster stalled its neighbors for 150 to 600 ms instead of 30 ms. A [fixed delay with a budget](slow-server-signals.md#followers) has replaced these peaks.
+The price was that a pause in a noisy cluster stalled its neighbors for 150 to 600 ms instead of 30 ms. A [fixed delay with a budget](../failover/slow-server-signals.md#followers) has replaced these peaks.
 
 Two details came from tests and review:
 

@@ -1,6 +1,6 @@
 # Moves, splits and full disks under load
 
-[docs/lifecycle.md](../docs/lifecycle.md) describes the behavior, and [Measurements](#measurements) the method. Every run shared its machine, and each comparison is one run
+[docs/internals/lifecycle.md](../../../docs/internals/lifecycle.md) describes the behavior, and [Measurements](#measurements) the method. Every run shared its machine, and each comparison is one run
 against one run.
 
 ## A restarted server took its share too fast
@@ -41,7 +41,7 @@ reads and recovered. The run was not repeated after the change.
 
 ## Misses
 
-[move-stalls.md](move-stalls.md) and [cold-reads.md](cold-reads.md) continue the work on moves, gets and scans.
+[move-stalls.md](move-stalls.md) and [cold-reads.md](../storage/cold-reads.md) continue the work on moves, gets and scans.
 
 - **A move should stall its range for under 200 ms.** Two of 236 took 210 ms, while unmoved ranges saw up to 105 ms. The probe's ranges have few rows, and the
   balancer rarely chose them, so most samples come from drains.
@@ -78,7 +78,7 @@ delayed writes by up to 360 ms, and that of its halves by 188 ms (load 48–70).
 
 ### Planned changes
 
-A drain of a loaded server takes a few seconds, and a decommission under 20 s. [Performance](earlier-performance.md#cold-reads-and-moves) has the stall of
+A drain of a loaded server takes a few seconds, and a decommission under 20 s. [Performance](../../measurements/earlier-performance.md#cold-reads-and-moves) has the stall of
 each move during a growth, a rolling restart and a decommission, and reads during ingest.
 
 ### Tests

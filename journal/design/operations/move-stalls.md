@@ -1,7 +1,7 @@
 # The stall of a graceful move
 
 The target is under 200 ms. Two of 236 moves had taken 210 ms. **The target is met for drains and decommissions, and missed while six
-new servers start**; [docs/performance.md](earlier-performance.md#cold-reads-and-moves) has the runs.
+new servers start**; [docs/reference/performance.md](../../measurements/earlier-performance.md#cold-reads-and-moves) has the runs.
 
 ## Where the time goes
 

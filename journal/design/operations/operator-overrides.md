@@ -4,7 +4,7 @@
 
 ## A majority that was only cut off
 
-A cut-off majority sees a coordinator outage and must continue. The coordinator sees destroyed machines and must recover. [No rule separates the two](bug-declare-lost-cut-off.md),
+A cut-off majority sees a coordinator outage and must continue. The coordinator sees destroyed machines and must recover. [No rule separates the two](../../bugs/operations/declare-lost-cut-off.md),
 and a cap on the witnesses' renewals would stop healthy clusters in long outages of the coordinators. So the assertion is now explicit (`--machines-are-stopped`), and is checked afterwards:
 a call from the declared incarnation disproves it.
 
@@ -25,11 +25,11 @@ A lost key looks unused, while a later value of its counter can survive. Such ke
 | A repaired event time in the table | A later loss of an older run does not raise the range's bound, and would count as repaired. |
 | A loss number in the range, and the repaired number in the table | Chosen. Splits, merges, snapshots and backups already copy both, and a delayed command covers no later loss. |
 
-The outcome is logged like `KEY_EXPIRED`. As a refusal it would end its batch, so the manual's replay would need one attempt for each event, and [other writes would time out](bug-denied-mutations-time-out-valid-puts.md).
+The outcome is logged like `KEY_EXPIRED`. As a refusal it would end its batch, so the manual's replay would need one attempt for each event, and [other writes would time out](../../bugs/security/denied-mutations-time-out-valid-puts.md).
 Clients of 0.2 cannot read the outcome, and get that refusal.
 
 ## The tail of a declared log
 
-Whether a declaration loses the writes after the recorded length [is undecidable](limit-undetected-rollback.md). Its window was only printed, and is now stored with the accepted losses. A repeated declaration stores none.
+Whether a declaration loses the writes after the recorded length [is undecidable](../log/limit-undetected-rollback.md). Its window was only printed, and is now stored with the accepted losses. A repeated declaration stores none.
 
 **Tests:** `LogLeaseScenarioTest`, `AcceptedLossScenarioTest`, and the fault scenarios `LOST_LOG_SEGMENT` and `OLD_DISKS_WITHOUT_COORDINATORS`.

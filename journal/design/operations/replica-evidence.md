@@ -17,7 +17,7 @@ a power loss of all three holders, one server that stays down blocks the log unt
 | Question | Options | Choice |
 |---|---|---|
 | What does a declaration name? | The server; its incarnation; a log ID watermark; each replica | Each replica, in the log's record. The others also cover segments that the server receives later, or that it holds intact. A replica that returns loses its mark. |
-| A running replica has acknowledged group 6, but its file is corrupt and the restarted ones end at 5 | Treat it as missing; believe its length | Believe it, since 6 may be committed. Once it is declared lost, it reports its valid prefix. This replaces step 3 in [log-recovery.md](log-recovery.md). |
+| A running replica has acknowledged group 6, but its file is corrupt and the restarted ones end at 5 | Treat it as missing; believe its length | Believe it, since 6 may be committed. Once it is declared lost, it reports its valid prefix. This replaces step 3 in [log-recovery.md](../failover/log-recovery.md). |
 | Do three declarations accept a loss? | Yes; a separate command | `accept-loss`. A declaration is routine and usually loses nothing. An acceptance is certain loss, so it has its own report, tied to the confirmation by a fingerprint. |
 | What follows an accepted gap? | Stop there; replay later groups | Replay them, because one corrupt segment would otherwise discard the rest of the log. Only committed gaps are skipped: behind an uncommitted one, sessions would report a retried row as a duplicate. |
 | How does a recovering owner learn of a decision? | Update the log's record in place; raise the epoch | Raise the epoch, which needs no code on servers. |
@@ -45,7 +45,7 @@ present, because closing a log does not stop its owner.
 **`accept-loss` left no trace,** and a replay after it overbilled by 6.3%. Its report is now stored in the accepting transaction. A
 run's window lies between the newest timestamps of the older runs and its own. A log's window covers every segment without a verified
 replica, not only those declared lost: recovery after an acceptance takes each segment as it finds it. After a restart of all holders,
-that is everything unflushed. A new declaration withdraws the acceptance, whose report did not cover it. The overbilling cannot be prevented [without event times](bug-accepted-loss-counts-twice.md), since a surviving result includes the increments whose keys are gone,
+that is everything unflushed. A new declaration withdraws the acceptance, whose report did not cover it. The overbilling cannot be prevented [without event times](../../bugs/operations/accepted-loss-counts-twice.md), since a surviving result includes the increments whose keys are gone,
 so the manual has a procedure that recomputes counters.
 Its first form corrected them up to the workers' checkpoint. On real processes that underbilled by 5%: the correction removed the saved
 increments after the checkpoint, and their keys then suppressed the repetition. The procedure now replays past every sent write first.

@@ -14,7 +14,7 @@ another reached 1.6 to 1.7 times the ranges that one absent server causes. Stopp
 | | Faster rounds for every server | Servers that crash or join would cause faster map changes with nobody waiting. Not built. |
 | | `undrain` waits, and meanwhile rounds run every 0.5 s (chosen) | The growth of one round is unchanged, and a round waits for the last one's moves. |
 | Stall | Close the client port before the final records, and the peer port after them (chosen) | An exiting JVM stops its threads about 300 ms before its sockets close. A closed port makes a client fetch the map at once. |
-| Late maps | Fetch after each redirect, or after a short pause in them | Would exceed one request in 5 s for slow writers; see [moves](moves-and-locations.md). Not built. |
+| Late maps | Fetch after each redirect, or after a short pause in them | Would exceed one request in 5 s for slow writers; see [moves](../client/moves-and-locations.md). Not built. |
 | | Also fetch after 16 redirects (chosen) | A busy client learns at once, for at most one map request in 16 repeated writes. |
 | Groups | The command line drains each server | Not atomic, and two operators could both pass the check. Not built. |
 | | One command for the group, checked by the coordinator (chosen) | Its field is a hint, so that servers of 0.2.0 forward it during an upgrade. A coordinator of 0.2.0 finds no server and changes nothing. |

@@ -29,7 +29,7 @@ These were chosen by reasoning, not by building both sides. The simulation is th
 | A split hard-links runs on three holders | Both halves reference the same files, and the coordinator counts references | A split becomes a release with a key, with no step of its own to interrupt. |
 | One recovery decides a dead log's end | Each new owner fences and decides alone | Ranges may disagree only about groups that were never acknowledged, and no mutation spans ranges. It removes a metadata transaction from failover. |
 | Repair adds a replica to a file | Repair copies the run to a new file | A file's replica set is immutable, so no deletion can race a copy. It writes three replicas instead of one. |
-| The map keeps a history of deltas | Entries are indexed by the version of their last change | A snapshot is the delta from version 0. [Merges](range-merges.md) later added an end key to some routes. |
+| The map keeps a history of deltas | Entries are indexed by the version of their last change | A snapshot is the delta from version 0. [Merges](../operations/range-merges.md) later added an end key to some routes. |
 | Locations are published when a range opens | They are published at assignment | A failover is one map version, so each client needs one long poll. Clients retry against an opening range for a few hundred ms. |
 
 The first version in which all modules met passed the demo, with a SIGKILL under load, on its first run.

@@ -11,7 +11,7 @@ wake-up per request costs more than storing the rows. Memory must not grow with 
 |---|---|---|
 | Receive buffer | A pooled buffer of at least 16 KiB, released when its frames are delivered. A read that does not fill it ends the read loop. | Netty's default starts at 2 KiB, so a two-row request takes two reads. One shared buffer per loop cannot be used under the TLS handler, which keeps its input. |
 | Framing | A frame that arrives whole is a slice of the receive buffer. Only split frames are copied. | Netty's length decoder has no bound across connections: 4,000 peers could each hold an incomplete 32 MiB frame. |
-| Incomplete frames | A large frame [waits for memory](bug-concurrent-large-puts-reset-connections.md) while its connection is paused, and idle senders are then closed. | Closing the connection that asks for memory lets four paused clients block every large request. |
+| Incomplete frames | A large frame [waits for memory](../../bugs/memory/concurrent-large-puts-reset-connections.md) while its connection is paused, and idle senders are then closed. | Closing the connection that asks for memory lets four paused clients block every large request. |
 | Task queue | Tasks run in generations, with a poll of the sockets between them. | Netty's queue also runs tasks added meanwhile, so work that resubmits itself in slices would not yield to I/O. |
 | Pools | A task goes to the most recently idle thread, which counts as idle before it announces its result. | `ThreadPoolExecutor` starts all its core threads and rotates through them. In the test, 1,000 dependent tasks now use one thread. |
 | Refused connections | `ConnectException` only for ECONNREFUSED. | Netty uses the same type for timeouts and local errors, and failure detection treats a refusal as proof of death. |

@@ -12,7 +12,7 @@ After a restart each of 4,000 clients holds about 25 KB for each server, mostly 
 |---|---|
 | A client window that halves after a slow reply | Failed 16 client tests. With replies of 1.2 s it shrank to 4 KiB, and a `BLOCK` load missed its deadlines. With 100 recovering ranges on each server it resent 119,963 rows in 12 s instead of at most 3,000, because each range was probed at once. |
 | That window without the halving, and with a pause after two closures (commit d635760) | Run A1 below. A client knows neither the server's capacity nor who has the oldest rows. With one row in each range, a probe of each range is the whole backlog. |
-| Credits that the server grants (chosen) | The simulation, and the [later runs](fault-schedule.md). |
+| Credits that the server grants (chosen) | The simulation, and the [later runs](../../measurements/fault-schedule.md). |
 
 A credit request names ranges and carries no row. The server holds it until a range takes writes, so retry hints and pacing are gone.
 

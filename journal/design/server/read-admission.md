@@ -21,7 +21,7 @@ A rate that follows the loop's lag was considered and not built: a garbage colle
 
 ## Result
 
-One run each, on a shared machine. The second also has the barrier change of [cold-reads.md](cold-reads.md).
+One run each, on a shared machine. The second also has the barrier change of [cold-reads.md](../storage/cold-reads.md).
 
 | | Before | After |
 |---|---|---|

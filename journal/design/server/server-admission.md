@@ -7,7 +7,7 @@
 - Limits were totals without an owner. 300 clients that did not read their 1 MiB responses filled them, and another client's small get took 6 to 10 s.
 - A failed recovery released its reservation but kept its records, and thousands of recoveries could flush at once.
 
-The design is in [docs/admission.md](../docs/admission.md). It replaces the server's half of [read-admission.md](read-admission.md).
+The design is in [docs/internals/admission.md](../../../docs/internals/admission.md). It replaces the server's half of [read-admission.md](read-admission.md).
 
 ## Options
 

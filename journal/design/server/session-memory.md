@@ -21,7 +21,7 @@ Only the chosen ones were built; the others were rejected by reasoning.
 | What if it does not fit? | The range waits for evictions. One restore may exceed the pool, so new sessions cannot starve it. | A waiting restore that blocks new sessions locks out the whole server. |
 | Which outcomes are evicted? | The largest product of size and age, after 5 s. | Oldest first takes the few outcomes that a live client keeps to resolve. Largest first takes a bulk client in a failover. |
 | What records an eviction? | A floor of that session. The range's floor rises when it expires, or if the session was small anyway. | With only the range's floor, one client with a 1 h timeout makes every `NOT_APPLIED` resolve `UNKNOWN` for an hour. |
-| When is a client idle? | After 2 s without a write to any server. | Counting only increments and appends made a fleet client acknowledge most of them separately ([server-cpu.md](server-cpu.md)). A timer for each server: a fleet client sends an increment to each of 300 servers every 12 s, so it would add 7% to its requests. |
+| When is a client idle? | After 2 s without a write to any server. | Counting only increments and appends made a fleet client acknowledge most of them separately ([server-cpu.md](../../measurements/server-cpu.md)). A timer for each server: a fleet client sends an increment to each of 300 servers every 12 s, so it would add 7% to its requests. |
 
 Marks are never evicted: that raises the expiry floor into the future, which refuses clients with shorter timeouts. A closed client
 releases its marks only if no attempt was ever unanswered. Without that condition the simulation finds doubled increments.
@@ -52,7 +52,7 @@ With servers of 2 GiB and no eviction it also fell, from 178,000 to 67,000. The 
 
 ## What remains
 
-- Marks of clients that vanish stay until their deadline. When they fill the pool, they are now [spilled to disk](bug-vanished-clients-lock-out.md).
+- Marks of clients that vanish stay until their deadline. When they fill the pool, they are now [spilled to disk](../../bugs/open/vanished-clients-lock-out.md).
 - Outcomes are protected for 5 s, so vanishing clients can add at most a tenth of the pool a second: about 180,000 small increments/s
   on a default server.
 

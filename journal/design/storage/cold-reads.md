@@ -1,6 +1,6 @@
 # Cold gets and scans during ingest
 
-The targets are a get p99 under 10 ms and a scan of 200 MB/s. [docs/performance.md](earlier-performance.md#cold-reads-and-moves) has the method.
+The targets are a get p99 under 10 ms and a scan of 200 MB/s. [docs/reference/performance.md](../../measurements/earlier-performance.md#cold-reads-and-moves) has the method.
 Earlier figures, 18 to 45 ms and 110 to 229 MB/s, came from a busy machine.
 
 All runs below used a 32-core VM that ran nothing else, but its host was sometimes short of CPU. "Wait" is the time that the virtual CPUs

@@ -54,7 +54,7 @@ which is 10.5 µs per row where a new cluster takes 57.
 The corrections cancel: at 18,700 for a new cluster, day 30 went from 14,602 to 14,749. At today's 17,250 it is 13,605. Its µs per row are 52.7 base, 3.4 files, 8.3 merges, 8.5 reads, 0.7 scrubbing.
 The target of 18,000 needs 55.6 µs in all. Probes are about 5 µs, the largest part with a plain remedy: an index of key intervals over all files of a range.
 
-[Handles](server-cpu.md#as-many-files-as-at-day-30) then cut a probe to 0.38 of its time, or 1.15 µs. The periodic checks of a file, which the model had omitted, take 0.35 µs a second, down from 1.3.
+[Handles](../../measurements/server-cpu.md#as-many-files-as-at-day-30) then cut a probe to 0.38 of its time, or 1.15 µs. The periodic checks of a file, which the model had omitted, take 0.35 µs a second, down from 1.3.
 At 17,250 that gives 14,033. A new cluster now measures 16,000, which gives **13,016**, and 11,902 for the scaled run that measured 11,693.
 
 For three runs on a dedicated machine (six servers, 45 s to live), the model gives 12,656 against 10,712, 13,142 and 11,602. It was not fitted to them, but they were

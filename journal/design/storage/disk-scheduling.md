@@ -72,7 +72,7 @@ is 1.0 with equal racks, and at most 1.5 after one server's loss. Ranking only l
 
 ## The resulting schedule
 
-A holder starts appends, fences and small foreground reads at once, and large ones in a [window](expensive-workloads.md#long-scans). Other work shares one rate, by these weights among the busy classes:
+A holder starts appends, fences and small foreground reads at once, and large ones in a [window](../server/expensive-workloads.md#long-scans). Other work shares one rate, by these weights among the busy classes:
 
 | Replay and its flush | Flush | Repair | Merge, background read | Scrub, zero-filling |
 |---|---|---|---|---|

@@ -102,7 +102,7 @@ the next client time out. In four of those seeds, 159 to 236 reads ended by the 
 
 With a wait of 0.2 s, below the request timeout, 17 of the 19 pass. The other two had to finish a burst of reads within a delivery timeout
 of 1.0 and 2.9 s, and were refused over 1,000 times. We then gave the simulation larger pages and 64 MiB for them, which hid two faults.
-[read-admission.md](read-admission.md#paged-reads) has them.
+[read-admission.md](../server/read-admission.md#paged-reads) has them.
 
 ## Scans over tombstones
 

@@ -71,7 +71,7 @@ every machine loses power, and then one rack does. Seed 7101 saved 318,315 write
 
 Timestamps, conditions and `RowMutations` were checked only in the simulation. `history` and `faults` now run the same search on a third table,
 with one client that sends only puts and deletes, since those of other clients wait behind mutations that need the replay. `FAULTS_DURING_RECOVERIES` kills or pauses
-two or three servers and the coordinator within one failover, beside splits and moves. It found [a crash at the restart](replay-cost.md#what-failed), and no wrong answer.
+two or three servers and the coordinator within one failover, beside splits and moves. It found [a crash at the restart](../failover/replay-cost.md#what-failed), and no wrong answer.
 
 | Deliberate defect | Result, one run each |
 |---|---|

@@ -226,7 +226,7 @@ failure are each measured over 5 s of load. A client's table has 2,000, 20,000 a
 | Cluster restart: MiB per server; at the busiest | 3.9; 8.7 | 8.5; 109 | 16; 497 |
 
 The simulation replaces ZooKeeper. Real coordinators were loaded with the metadata and update rate of both fleets
-([method and figures](coordinator-scale.md)). After a SIGKILL of the active one, commits resumed within 3.2 s at 300
+([method and figures](../coordinator/coordinator-scale.md)). After a SIGKILL of the active one, commits resumed within 3.2 s at 300
 servers and 8.0 s at 1,000.
 
 ## What a seed covers, at commit c903d366
@@ -251,9 +251,9 @@ Each seed has these steps:
 | Client | Crash, also with requests that arrive later; close; pause; a client of an earlier cluster on the same addresses |
 | Clock | Errors of up to 10 years on clients and a minority of the machines; up to 1 minute ahead or 20 minutes behind on any |
 
-Faults combine freely within the [fault model](../docs/guarantees.md), so a request may fail, but no answer may be wrong and nothing may stay unavailable.
+Faults combine freely within the [fault model](../../../docs/reference/guarantees.md), so a request may fail, but no answer may be wrong and nothing may stay unavailable.
 
-Beside the [history checker's workload](../docs/guarantees.md), each of these runs in half of the seeds:
+Beside the [history checker's workload](../../../docs/reference/guarantees.md), each of these runs in half of the seeds:
 
 | Workload | Table | Checked |
 |---|---|---|
@@ -301,5 +301,5 @@ only that case. The other part of `0b291d52` stays: a pause also extends the out
 The write path and a client's cost of one failure do not grow with the fleet. These do:
 
 - The active coordinator receives four heartbeats a second from each server.
-- Every server receives every route, and after a creation or restart a few servers [supply many others](../docs/coordinator.md).
+- Every server receives every route, and after a creation or restart a few servers [supply many others](../../../docs/internals/coordinator.md).
 - A starting client fetches every route of its tables, and a tenth of them after the loss of a tenth of the servers.

@@ -56,8 +56,9 @@ class Client:
         Args:
             buffer_bytes: The size of the unfinished writes at which a further one blocks.
             deduplicate_puts: Gives each put an idempotency key. False saves server CPU and space
-                (see journal/gateway.md), but a put that is delayed in a failed gateway can then
-                overwrite a later write. Use it only for rows that are written once.
+                (see journal/design/interfaces/gateway.md), but a put that is delayed in a failed
+                gateway can then overwrite a later write. Use it only for rows that are written
+                once.
         """
         if buffer_bytes <= 0:
             raise ValueError(f"buffer_bytes={buffer_bytes} must be positive")

@@ -89,7 +89,7 @@ class WriteBuffer:
 
     A write becomes active, and can be sent, only when every earlier write of its row has finished
     or commutes with it. With that rule and an idempotency key, no retry and no delayed attempt can
-    reorder a row's saved writes. See journal/gateway.md.
+    reorder a row's saved writes. See journal/design/interfaces/gateway.md.
     """
 
     def __init__(self, capacity_bytes: int, timeout: float) -> None:

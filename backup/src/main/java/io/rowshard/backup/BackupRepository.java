@@ -22,8 +22,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The backups at one location, in the format of {@code docs/formats/backup.md}. Every method
- * blocks, so {@link LocationAccess} runs them. A missing or damaged file causes an {@link
+ * The backups at one location, in the format of {@code docs/internals/formats/backup.md}. Every
+ * method blocks, so {@link LocationAccess} runs them. A missing or damaged file causes an {@link
  * RpcException} with {@link Code#CORRUPT} that names it.
  */
 public final class BackupRepository implements AutoCloseable {

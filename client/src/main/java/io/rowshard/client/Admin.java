@@ -87,8 +87,8 @@ public interface Admin {
    * duplicate, but its result has no values.
    *
    * <p>Earlier results in the idempotency keys of existing rows remain until a purge after their
-   * retention. Row keys remain in range bounds and text logs. {@code docs/backup.md} lists all that
-   * remains.
+   * retention. Row keys remain in range bounds and text logs. {@code docs/operations/backup.md}
+   * lists all that remains.
    *
    * <p>It is {@link #startPurge} followed by {@link #finishPurge}.
    */

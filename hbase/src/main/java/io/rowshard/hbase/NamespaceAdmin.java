@@ -24,7 +24,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 
 /**
  * The methods of HBase's {@code Admin} for namespaces. A namespace exists if it has a stored
- * descriptor or a table; see docs/formats/hbase.md.
+ * descriptor or a table; see docs/internals/formats/hbase.md.
  */
 final class NamespaceAdmin {
   /** No table name starts with it. */

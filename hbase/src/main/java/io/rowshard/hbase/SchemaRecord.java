@@ -17,7 +17,7 @@ import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
- * A schema as its table stores it; see docs/formats/hbase.md.
+ * A schema as its table stores it; see docs/internals/formats/hbase.md.
  *
  * @param changeIds the random IDs of the latest changes, oldest first, from which a caller learns
  *     whether its own change was committed

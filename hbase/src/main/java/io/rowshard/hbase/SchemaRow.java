@@ -8,8 +8,8 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
- * The schemas that format versions 1 and 2 stored for one table name; see docs/formats/hbase.md.
- * They describe only a table that has no {@link SchemaRecord}.
+ * The schemas that format versions 1 and 2 stored for one table name; see
+ * docs/internals/formats/hbase.md. They describe only a table that has no {@link SchemaRecord}.
  */
 record SchemaRow(String name, Optional<Row> row) {
   /** HBase reserves the namespace, so no user table has this name. */

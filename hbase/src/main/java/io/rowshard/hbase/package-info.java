@@ -1,4 +1,4 @@
-/** HBase 2.x's blocking client API on Rowshard. See docs/hbase.md. */
+/** HBase 2.x's blocking client API on Rowshard. See docs/guide/hbase.md. */
 @NullMarked
 package io.rowshard.hbase;
 

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Creates the class-data archive with which {@code bin/rowshard} starts this node the next time. A
- * node without one only starts more slowly. See journal/cold-start.md.
+ * node without one only starts more slowly. See journal/design/runtime/cold-start.md.
  */
 final class ClassArchive {
   private static final Logger LOG = LoggerFactory.getLogger(ClassArchive.class);

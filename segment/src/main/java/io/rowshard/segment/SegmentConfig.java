@@ -15,7 +15,7 @@ import io.rowshard.segment.format.RunFormat;
  *
  * @param segmentBytes the size at which the log continues on a spare; a multiple of 4 KiB
  * @param minCompressedBytes the smallest group that is compressed. Compression trades the owner's
- *     CPU for network and disk bytes; see journal/log-compression.md.
+ *     CPU for network and disk bytes; see journal/design/log/log-compression.md.
  * @param minSpareCount the spares that an idle log keeps; a busy log keeps more
  * @param maxSealedCount the unreleased segments above which the log asks for a flush
  * @param runChunkBytes the unit in which runs are sent, written and scrubbed; a multiple of 4 KiB

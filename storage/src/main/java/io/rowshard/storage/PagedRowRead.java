@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One read of a large row: a merge of a snapshot that pauses after each page. It reserves its
  * memory before it starts, and merges on a background thread. Confined to the event loop. See
- * journal/large-rows.md.
+ * journal/design/storage/large-rows.md.
  *
  * <p>The merge holds its input buffers for one round trip per page. While reads wait for memory,
  * pages therefore grow to half the size of those buffers, which at most doubles a reservation and

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The asynchronous tasks of one range's store. The store's memory is freed when the scope is closed
  * and its last task has ended, so no step of a task has to check for the closure. Confined to the
- * event loop. See journal/task-lifetime.md.
+ * event loop. See journal/design/storage/task-lifetime.md.
  */
 final class TaskScope {
   private final long rangeId;

@@ -25,7 +25,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Enforces the module boundaries and the injection rule of {@code docs/architecture.md}. */
+/**
+ * Enforces the module boundaries and the injection rule of {@code docs/internals/architecture.md}.
+ */
 final class ArchitectureTest {
   private static final String ROOT_PACKAGE = "io.rowshard.";
 

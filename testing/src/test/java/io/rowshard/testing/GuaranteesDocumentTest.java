@@ -13,7 +13,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Keeps the tables of {@code docs/guarantees.md} from naming tests that no longer exist. */
+/**
+ * Keeps the tables of {@code docs/reference/guarantees.md} from naming tests that no longer exist.
+ */
 class GuaranteesDocumentTest {
   private static final Path ROOT = Path.of("..");
 
@@ -42,7 +44,7 @@ class GuaranteesDocumentTest {
 
   private static void assertDocumentNamesOnly(String regex, Set<String> existingNames)
       throws IOException {
-    List<String> names = findGroups(regex, ROOT.resolve("docs/guarantees.md"));
+    List<String> names = findGroups(regex, ROOT.resolve("docs/reference/guarantees.md"));
     assertThat(names).isNotEmpty();
     assertThat(names.stream().filter(name -> !existingNames.contains(name)))
         .as("names that do not exist")

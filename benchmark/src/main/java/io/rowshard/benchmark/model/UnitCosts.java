@@ -1,6 +1,9 @@
 package io.rowshard.benchmark.model;
 
-/** The sizes and CPU times of the benchmark's rows. journal/compaction.md has their sources. */
+/**
+ * The sizes and CPU times of the benchmark's rows. journal/design/storage/compaction.md has their
+ * sources.
+ */
 final class UnitCosts {
   /** A put in a run, before compression. */
   static final double ROW_BYTES = 1_100;

@@ -17,8 +17,8 @@ import org.apache.zookeeper.server.DataTree;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the nodes of {@code docs/formats/metadata.md} from a member's database. The <i>name</i> of
- * an entry's node is its key, and that of any other node is its absolute path.
+ * Reads the nodes of {@code docs/internals/formats/metadata.md} from a member's database. The
+ * <i>name</i> of an entry's node is its key, and that of any other node is its absolute path.
  */
 final class MetadataTree {
   static final String ROOT = "/rowshard";

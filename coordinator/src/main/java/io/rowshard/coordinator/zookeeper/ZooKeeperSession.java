@@ -30,7 +30,8 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term's blocking reads and writes. See {@code docs/formats/metadata.md} for the layout.
+ * One term's blocking reads and writes. See {@code docs/internals/formats/metadata.md} for the
+ * layout.
  *
  * <p>Reads use the embedded member's database directly. It has applied every transaction up to the
  * last one acknowledged to this session, and no other session writes during the term.

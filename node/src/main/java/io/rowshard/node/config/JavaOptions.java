@@ -32,7 +32,7 @@ final class JavaOptions {
       addServerCompilerOptions(options);
     } else {
       // In a small cluster the optimizing compiler costs more CPU than it saves. Above about 500
-      // servers, set -XX:TieredStopAtLevel=4. See journal/coordinator-scale.md.
+      // servers, set -XX:TieredStopAtLevel=4. See journal/design/coordinator/coordinator-scale.md.
       options.add("-XX:TieredStopAtLevel=1");
       options.add("-Xms64m");
       options.add("-Xmx" + getCoordinatorHeapMebibytes(values) + "m");
@@ -112,7 +112,7 @@ final class JavaOptions {
 
   /**
    * Keeps a failover, which runs code that has never run, from delaying other requests. See
-   * journal/failover-latency.md.
+   * journal/design/failover/failover-latency.md.
    */
   private static void addServerCompilerOptions(List<String> options) {
     // Compiled code keeps its untaken branches, so the first refusal does not discard it.

@@ -62,7 +62,7 @@ final class SettingValues {
             .orElseThrow(
                 () ->
                     new ConfigException(
-                        "unknown setting '%s' in %s; see docs/configuration.md"
+                        "unknown setting '%s' in %s; see docs/reference/configuration.md"
                             .formatted(key, source)));
     if (text.isEmpty()) {
       throw new ConfigException("%s in %s has no value".formatted(key, source));

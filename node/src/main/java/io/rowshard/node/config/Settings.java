@@ -18,7 +18,8 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Declares each setting once. The flags and {@code docs/configuration.md} are generated from it.
+ * Declares each setting once. The flags and {@code docs/reference/configuration.md} are generated
+ * from it.
  */
 public final class Settings {
   private static final Address ANY_ADDRESS = new Address("127.0.0.1", 1);

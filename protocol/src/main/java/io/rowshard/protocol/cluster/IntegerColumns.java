@@ -8,7 +8,7 @@ import java.io.IOException;
 
 /**
  * A compact encoding of columns of integers, each of which changes little from row to row or
- * follows an earlier column. docs/formats/metadata.md specifies it.
+ * follows an earlier column. docs/internals/formats/metadata.md specifies it.
  */
 final class IntegerColumns {
   static final int MAX_COLUMN_COUNT = 64;

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 
-/** A compact encoding of a list of files. docs/formats/metadata.md specifies it. */
+/** A compact encoding of a list of files. docs/internals/formats/metadata.md specifies it. */
 final class PackedFiles {
   // How an entry names its holders.
   private static final int REPLICAS = 0;

@@ -1,4 +1,6 @@
-/** The layout of replica files and replay pages, as described in docs/formats/segment.md. */
+/**
+ * The layout of replica files and replay pages, as described in docs/internals/formats/segment.md.
+ */
 @NullMarked
 package io.rowshard.segment.format;
 

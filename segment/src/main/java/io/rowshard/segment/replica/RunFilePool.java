@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The files of deleted small runs, which new runs overwrite. That saves creating a file, allocating
- * and freeing its blocks, and a sync of the directory for each run; see journal/run-files.md.
+ * and freeing its blocks, and a sync of the directory for each run; see
+ * journal/design/storage/run-files.md.
  *
  * <p>A file enters the pool only once its {@link Kind#RECYCLED} name is durable. After a power
  * loss, a run in such a file therefore has either that name or its own.

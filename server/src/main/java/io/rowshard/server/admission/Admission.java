@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Decides which requests get a server's memory and time, and when refused ones should be retried.
  * It lives as long as the process, and is confined to the event loop. See
- * journal/server-admission.md.
+ * journal/design/server/server-admission.md.
  */
 public final class Admission {
   /** A batch holds back the outcomes of the other ranges in its request for at most this long. */

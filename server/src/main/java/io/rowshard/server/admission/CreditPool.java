@@ -13,7 +13,7 @@ import java.util.function.IntConsumer;
 
 /**
  * Decides which clients may send their backlogs, so that those wait in the clients' buffers and
- * cross the network once. See journal/flow-control.md.
+ * cross the network once. See journal/design/server/flow-control.md.
  *
  * <p>A client may have its <em>window</em> in flight, a fair share of the limit. For more it needs
  * a <em>credit</em>, which counts against the limit from its grant until the reply to the request

@@ -14,7 +14,7 @@ import java.util.Queue;
  *
  * <p>A large record occupies the window until its commit, and for as long again. The requests that
  * it delayed, and those that their clients held back, thus commit before the next one. See
- * journal/expensive-workloads.md.
+ * journal/design/server/expensive-workloads.md.
  */
 final class LargeRecordWindow {
   /** A record up to this size needs no capacity in the window. */

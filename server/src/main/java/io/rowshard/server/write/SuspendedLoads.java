@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the load of a refused batch open for the batch's retry. Otherwise a server whose loads take
  * longer than the write timeout would discard what they read, and save less the slower it is. See
- * journal/cold-counters.md. Confined to the event loop.
+ * journal/design/storage/cold-counters.md. Confined to the event loop.
  */
 final class SuspendedLoads {
   /**

@@ -1,4 +1,6 @@
-/** The retained changes of ranges. The formats are described in docs/formats/changes.md. */
+/**
+ * The retained changes of ranges. The formats are described in docs/internals/formats/changes.md.
+ */
 @NullMarked
 package io.rowshard.storage.change;
 

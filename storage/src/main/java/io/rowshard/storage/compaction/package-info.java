@@ -1,4 +1,6 @@
-/** Decides which runs to drop or merge, without I/O. docs/storage.md describes the rules. */
+/**
+ * Decides which runs to drop or merge, without I/O. docs/internals/storage.md describes the rules.
+ */
 @NullMarked
 package io.rowshard.storage.compaction;
 

@@ -1,4 +1,4 @@
-/** Immutable sorted files. The format is described in docs/formats/run.md. */
+/** Immutable sorted files. The format is described in docs/internals/formats/run.md. */
 @NullMarked
 package io.rowshard.storage.run;
 

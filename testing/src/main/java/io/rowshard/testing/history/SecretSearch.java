@@ -17,8 +17,9 @@ import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
- * Finds numbered secrets in a file, compressed or not. It follows {@code docs/formats} instead of
- * using the product's readers, so it also decodes stale frames, recycled files and partial runs.
+ * Finds numbered secrets in a file, compressed or not. It follows {@code docs/internals/formats}
+ * instead of using the product's readers, so it also decodes stale frames, recycled files and
+ * partial runs.
  */
 public final class SecretSearch {
   private static final Pattern SECRET = Pattern.compile("secret<([0-9]{1,9}):\\1>");

@@ -3,7 +3,8 @@ package io.rowshard.testing.history;
 /** Evidence that a promise was broken. {@code description} lists the operations involved. */
 public record Violation(Kind kind, String description) {
   /**
-   * What went wrong, with the promise or invariant of {@code docs/guarantees.md} that forbids it.
+   * What went wrong, with the promise or invariant of {@code docs/reference/guarantees.md} that
+   * forbids it.
    */
   public enum Kind {
     /** A saved write is missing from a read that started later. */

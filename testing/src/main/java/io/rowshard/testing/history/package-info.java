@@ -1,6 +1,6 @@
 /**
  * Records what clients sent and received, and checks the record against the promises in {@code
- * docs/guarantees.md}.
+ * docs/reference/guarantees.md}.
  *
  * <p>A {@link io.rowshard.testing.history.Workload} gives each row at most 62 writes and encodes
  * them so that every value read identifies the writes that produced it. Checking linearizability

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class IsolationChecker {
   /**
-   * The target for other ranges in {@code docs/scale.md}. A miss is counted, and is no violation.
+   * The target for other ranges in {@code docs/reference/scale.md}. A miss is counted, and is no
+   * violation.
    */
   static final Duration TARGET_LATENCY = Duration.ofMillis(250);
 
@@ -37,7 +38,8 @@ final class IsolationChecker {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(400);
 
   /**
-   * The longest stall of other ranges that {@code docs/scale.md} reports for one server's fault.
+   * The longest stall of other ranges that {@code docs/reference/scale.md} reports for one server's
+   * fault.
    */
   private static final Duration MAX_LATENCY = Duration.ofMillis(4_600);
 

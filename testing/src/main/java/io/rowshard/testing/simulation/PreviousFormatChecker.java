@@ -45,7 +45,7 @@ final class PreviousFormatChecker {
   private static final int MAX_REDO_FORMAT = 3;
   private static final int MAX_OUTCOME_KIND = 5;
 
-  // See docs/formats/segment.md and docs/formats/server.md.
+  // See docs/internals/formats/segment.md and docs/internals/formats/server.md.
   private static final int FRAME_HEADER_BYTES = 40;
   private static final int REDO_OFFSET = 60;
   private static final int OUTCOME_KIND_OFFSET = 16;

@@ -9,7 +9,7 @@ import java.util.Set;
 
 /**
  * Recognizes complete log and run replicas by their file names. After a power loss, a run may have
- * the name of a recycled file, and is recognized as docs/formats/segment.md describes.
+ * the name of a recycled file, and is recognized as docs/internals/formats/segment.md describes.
  */
 final class ReplicaFiles {
   private static final int FILE_ID_DIGITS = 16;

@@ -34,7 +34,10 @@ final class SaturationScenarioTest {
   /** With this cost of a received byte, the load occupies about a third of each server's time. */
   private static final Duration BYTE_COST = Duration.ofNanos(4_000);
 
-  /** The longest stall of other ranges that {@code docs/scale.md} reports without overload. */
+  /**
+   * The longest stall of other ranges that {@code docs/reference/scale.md} reports without
+   * overload.
+   */
   private static final Duration MAX_LATENCY = Duration.ofMillis(1_600);
 
   private final Scenario scenario;
