@@ -5,7 +5,6 @@ import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
@@ -388,7 +387,7 @@ final class PurgeScenarioTest {
     CompletableFuture<PurgeResult> purge = scenario.getAdmin().finishPurge(TABLE, progress -> {});
     scenario.simulation.runFor(Scenario.DELIVERY_TIMEOUT.multipliedBy(2));
 
-    assertSoftly(softly -> softly.assertThat(purge).isDone());
-    assertThat(purge).isCompletedExceptionally();
+    assertThat(purge).isDone();
+    assertFailure(purge::join, ErrorCode.TIMEOUT, "1 of 1 ranges are not rewritten yet");
   }
 }

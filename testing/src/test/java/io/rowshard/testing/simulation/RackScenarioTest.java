@@ -162,15 +162,16 @@ class RackScenarioTest {
   /** The range opens without a flush, and its log then reports the rack. */
   @Test
   void rangeRecoversFromASecondRackWhoseDisksAllFail() {
-    verifyRecoveryFromFailedSecondRack(ClusterVersion.LATEST);
+    verifyRecoveryFromFailedSecondRack(ClusterVersion.LATEST, /* hasLongTail= */ false);
   }
 
-  @Test
-  void rangeThatMustFlushRecoversFromASecondRackWhoseDisksAllFail() {
-    verifyRecoveryFromFailedSecondRack(ClusterVersion.V1);
+  @ParameterizedTest
+  @EnumSource
+  void rangeThatMustFlushRecoversFromASecondRackWhoseDisksAllFail(ClusterVersion version) {
+    verifyRecoveryFromFailedSecondRack(version, /* hasLongTail= */ version != ClusterVersion.V1);
   }
 
-  private void verifyRecoveryFromFailedSecondRack(ClusterVersion version) {
+  private void verifyRecoveryFromFailedSecondRack(ClusterVersion version, boolean hasLongTail) {
     Scenario scenario =
         new Scenario(
             seed,
@@ -182,6 +183,9 @@ class RackScenarioTest {
     scenario.simulation.await(scenario.startMove(secondRack.get(0)));
     scenario.save(Scenario.createIncrement(1));
     scenario.simulation.runFor(Duration.ofSeconds(10));
+    if (hasLongTail) {
+      scenario.saveLongTail();
+    }
     secondRack.forEach(
         server ->
             server
