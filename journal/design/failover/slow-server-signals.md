@@ -22,6 +22,11 @@ Its clients measured 119 ms beyond their linger, of which the server may use 33 
 
 The estimate misses packets that a starved machine drops below its sockets. The heartbeat's round trip and the followers' lags include those.
 
+### Waits that are not the owner's
+
+The median of a tick's writes first included every wait in the scheduler. In `MarkShortageScenarioTest` all three servers wait for flushes, and in 5 of 24 seeds the one that waited longest
+shed ranges to peers that were as full. The first guess was the reload of marks, but exempting run reads changed no seed. With the wait for a backlog exempt too, none of 80 seeds sheds.
+
 ## Followers
 
 The adaptive allowance of [late-replicas.md](../log/late-replicas.md) rose with the stalls of other servers. On 300 machines the median switch came after 155 ms, and one in ten after 474 ms.

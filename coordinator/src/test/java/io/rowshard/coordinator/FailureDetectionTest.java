@@ -121,15 +121,26 @@ class FailureDetectionTest {
     cluster.getServerProcess(index).resume();
   }
 
-  @Test
-  void crashAfterAFailedProbeEndsTheLongerTimeout() {
-    ControlPlane cluster = new ControlPlane(6, 60);
+  /** Kills server 0, and returns after 1 s the index of a server that recovered a range of it. */
+  private static int failOverFirstServer(ControlPlane cluster) {
+    long rangeId = cluster.getFirstRangeId(0);
     cluster.getServerProcess(0).kill();
     cluster.runForSeconds(1);
-    cluster.serverMachines.get(1).cutPower();
+    return cluster.servers.stream()
+        .map(ModelServer::getLogId)
+        .toList()
+        .indexOf(cluster.readRange(rangeId).getOwnerLogId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 12})
+  void crashAfterAFailedProbeEndsTheLongerTimeout(int serverCount) {
+    ControlPlane cluster = new ControlPlane(serverCount, 60);
+    int index = failOverFirstServer(cluster);
+    cluster.serverMachines.get(index).cutPower();
     cluster.runForSeconds(2);
     assertThat(cluster.getCount("evictions")).isOne();
-    cluster.serverMachines.get(1).startProcess(); // The machine now refuses connections.
+    cluster.serverMachines.get(index).startProcess(); // The machine now refuses connections.
     cluster.runForSeconds(0.5);
     assertThat(cluster.getCount("evictions")).isEqualTo(2);
   }
@@ -192,12 +203,11 @@ class FailureDetectionTest {
     }
   }
 
-  @Test
-  void serverThatFallsSilentDuringRecoveriesGetsLongerTimeout() {
-    ControlPlane cluster = new ControlPlane(6, 60);
-    cluster.getServerProcess(0).kill();
-    cluster.runForSeconds(1);
-    cluster.getServerProcess(1).pause();
+  @ParameterizedTest
+  @ValueSource(ints = {6, 12})
+  void serverThatFallsSilentDuringRecoveriesGetsLongerTimeout(int serverCount) {
+    ControlPlane cluster = new ControlPlane(serverCount, 60);
+    cluster.getServerProcess(failOverFirstServer(cluster)).pause();
     cluster.runForSeconds(5);
     assertThat(cluster.getCount("evictions")).isOne();
     cluster.runForSeconds(2);

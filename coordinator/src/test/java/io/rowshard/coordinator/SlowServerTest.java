@@ -1,6 +1,7 @@
 package io.rowshard.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.protocol.proto.RangeLoad;
 import io.rowshard.protocol.proto.RangeRecord;
@@ -14,6 +15,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Closes the loop between the coordinator and servers whose delay depends on their ranges. */
 class SlowServerTest {
@@ -24,7 +27,7 @@ class SlowServerTest {
   private static final int SLOW_COUNT = 30;
 
   @ParameterizedTest
-  @CsvSource({"2000, true, 1.5, 1", "200, true, 5.5, 0", "200, false, 4, 1"})
+  @CsvSource({"2000, true, 1.5, 1", "2000, false, 1.5, 1", "200, true, 5.5, 0", "200, false, 4, 1"})
   void slowServerLosesItsRanges(
       int delayMillis, boolean releasesRanges, double seconds, int expectedEvictionCount) {
     ControlPlane cluster = new ControlPlane(6, 60);
@@ -59,6 +62,23 @@ class SlowServerTest {
     runWithDelays(cluster, 15, (index, rangeCount) -> index == 0 && rangeCount > 16 ? 200 : 10);
     assertThat(cluster.countOpenRanges().get(0)).isBetween(13, 16);
     assertThat(cluster.getCount("evictions")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A severe delay evicts a server that could serve most of its ranges",
+      withExceptions = MultipleFailuresError.class)
+  void severelyOverloadedServerShedsOnlyWhatItMust() {
+    ControlPlane cluster = new ControlPlane(6, 120);
+    runWithDelays(cluster, 40, (index, rangeCount) -> index == 0 && rangeCount > 16 ? 800 : 10);
+
+    assertThat(cluster.getCount("evictions")).isLessThanOrEqualTo(1);
+    assertSoftly(
+        softly -> {
+          softly.assertThat(cluster.getCount("evictions")).as("evictions").isZero();
+          softly.assertThat(cluster.countOpenRanges().get(0)).as("ranges").isBetween(15, 16);
+          softly.assertThat(cluster.getCount("moves")).as("moves").isLessThanOrEqualTo(5);
+        });
   }
 
   @Test
@@ -123,14 +143,7 @@ class SlowServerTest {
   @Test
   void fleetWithoutSpareCapacityDoesNotCascade() {
     ControlPlane cluster = createFleet();
-    SplittableRandom random = new SplittableRandom(1);
-    // A fifth of the servers is overloaded, and their ranges would overload the next ones.
-    double[] servedShares = random.doubles(FLEET_SIZE, 0.95, 1.2).toArray();
-    IntBinaryOperator delays =
-        (index, rangeCount) -> {
-          double overload = rangeCount / (servedShares[index] * FLEET_RANGE_COUNT) - 1;
-          return drawDelayMillis(random) + (overload > 0 ? (int) (150 + 1000 * overload) : 0);
-        };
+    IntBinaryOperator delays = createDelaysWithoutSpareCapacity();
 
     int seconds = 200;
     for (int second = 0; second < seconds; second++) {
@@ -146,6 +159,32 @@ class SlowServerTest {
         .as("moves per second")
         .isLessThan(0.003 * FLEET_SIZE * FLEET_RANGE_COUNT);
     assertThat(cluster.getCount("evictions")).isLessThan(FLEET_SIZE / 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Shedding overshoots, and overloads the servers that receive the ranges",
+      withExceptions = MultipleFailuresError.class)
+  void fleetWithoutSpareCapacitySettles() {
+    ControlPlane cluster = createFleet();
+    IntBinaryOperator delays = createDelaysWithoutSpareCapacity();
+    runWithDelays(cluster, 110, delays);
+    int moveCount = cluster.getCount("moves");
+
+    runWithDelays(cluster, 20, delays);
+
+    assertSoftly(
+        softly -> {
+          softly
+              .assertThat(cluster.getCount("moves") - moveCount)
+              .as("later moves")
+              .isLessThan(FLEET_SIZE / 10);
+          softly
+              .assertThat(countDelayedServers(cluster))
+              .as("delayed servers")
+              .isLessThan(FLEET_SIZE / 10);
+          softly.assertThat(cluster.getCount("evictions")).as("evictions").isZero();
+        });
   }
 
   @Test
@@ -166,6 +205,16 @@ class SlowServerTest {
         .filteredOn(range -> range.getEpoch() > 2)
         .as("ranges that went to a server of the failing rack")
         .hasSizeLessThanOrEqualTo(FLEET_RANGE_COUNT);
+  }
+
+  /** A fifth of the servers is overloaded, and their ranges would overload the next ones. */
+  private static IntBinaryOperator createDelaysWithoutSpareCapacity() {
+    SplittableRandom random = new SplittableRandom(1);
+    double[] servedShares = random.doubles(FLEET_SIZE, 0.95, 1.2).toArray();
+    return (index, rangeCount) -> {
+      double overload = rangeCount / (servedShares[index] * FLEET_RANGE_COUNT) - 1;
+      return drawDelayMillis(random) + (overload > 0 ? (int) (150 + 1000 * overload) : 0);
+    };
   }
 
   private static ControlPlane createFleet() {

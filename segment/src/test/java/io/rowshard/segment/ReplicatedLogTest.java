@@ -81,6 +81,28 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void switchesAtMostOnceForEachStallOfAFollower() {
+    int stallCount = 0;
+    for (int round = 0; round < 60; round++) {
+      Server server = cluster.servers.get(1 + round % 5);
+      long startBytes = server.getCounter("log.bytes");
+      long switchCount = log.owner.getCounter("log.switches.late");
+      log.commitGroups(1);
+      int maxSwitchCount = server.getCounter("log.bytes") > startBytes ? 1 : 0;
+      stallCount += maxSwitchCount;
+
+      server.process.pause();
+      cluster.simulation.schedule(ofMillis(60), server.process::resume);
+      log.commitGroups(1);
+      cluster.simulation.runFor(ofMillis(500));
+
+      assertThat(log.owner.getCounter("log.switches.late") - switchCount)
+          .isLessThanOrEqualTo(maxSwitchCount);
+    }
+    assertThat(stallCount).isPositive();
+  }
+
+  @Test
   void leavesAFailedFollowerPromptlyAfterStallsOfOthers() {
     for (int round = 0; round < 10; round++) {
       Server server = cluster.servers.get(1 + round % 5);

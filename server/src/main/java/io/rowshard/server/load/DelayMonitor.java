@@ -69,12 +69,13 @@ public final class DelayMonitor {
    * Records a committed write.
    *
    * @param latencyNanos the time since its arrival
-   * @param permittedNanos the part of that time in which the client let it wait for its group
-   * @param queuedNanos the part in which the scheduler served others, or it read runs
+   * @param exemptNanos the part of that time that is no sign of a slow owner: the client let it
+   *     wait for its group, or it waited for run reads or flushes
+   * @param queuedNanos the part in which the scheduler served others
    */
-  public void recordWrite(long latencyNanos, long permittedNanos, long queuedNanos) {
+  public void recordWrite(long latencyNanos, long exemptNanos, long queuedNanos) {
     recordLatency(metrics.writeLatency, writeMicros, latencyNanos);
-    long delayNanos = Math.max(0, latencyNanos - permittedNanos);
+    long delayNanos = Math.max(0, latencyNanos - exemptNanos);
     recentWriteMicros.recordValue(NANOSECONDS.toMicros(delayNanos));
     maxUnqueuedNanos = Math.max(maxUnqueuedNanos, delayNanos - queuedNanos);
   }

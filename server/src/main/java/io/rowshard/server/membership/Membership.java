@@ -97,6 +97,10 @@ public final class Membership {
   }
 
   private void handleMapChange() {
+    RangeHost currentHost = host;
+    if (currentHost != null) {
+      currentHost.sampleClusterState();
+    }
     onMapChanged.run();
     rangeListener.run();
   }

@@ -69,6 +69,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
       Unpooled.buffer(128).writerIndex(WriteOutcome.RESPONSE_HEADER_BYTES);
   private final RequestLoad load;
   private boolean revealsState;
+  private boolean hasAwaitedStorage;
   private long holdStartNanos;
   private int batchCount;
   private long totalQueueNanos;
@@ -198,6 +199,11 @@ public final class WriteCall implements GroupCommitter.Waiter {
     return response.writerIndex();
   }
 
+  /** Records that a batch waits for a run read or a backlog, which depend on other servers too. */
+  void recordStorageWait() {
+    hasAwaitedStorage = true;
+  }
+
   void addPart() {
     unfinishedPartCount++;
     batchCount++;
@@ -238,10 +244,12 @@ public final class WriteCall implements GroupCommitter.Waiter {
     factory.metrics.writeRows.increment(load.recordCommit(nowNanos - arrivalNanos));
     long queuedNanos = holdStartNanos - startNanos;
     long permittedNanos = isCollected() ? 0 : Math.max(0, groupDelayNanos - queuedNanos);
+    long storageNanos = hasAwaitedStorage ? queuedNanos : 0;
     factory
         .loadMonitor
         .getDelays()
-        .recordWrite(nowNanos - arrivalNanos, permittedNanos, queuedNanos);
+        .recordWrite(
+            nowNanos - arrivalNanos, permittedNanos + storageNanos, queuedNanos - storageNanos);
   }
 
   @Override

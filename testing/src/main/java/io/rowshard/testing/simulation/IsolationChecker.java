@@ -13,9 +13,7 @@ import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.history.WorkloadConfig;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes to all ranges of a table through one client while some servers are faulty. Every write to
  * a range that stays on another server must be saved in time, or refused in time if full disks
- * leave only one rack with space.
+ * leave only one rack with space on a live server while the write is pending.
  */
 final class IsolationChecker {
   /**
@@ -43,7 +41,12 @@ final class IsolationChecker {
    */
   private static final Duration MAX_LATENCY = Duration.ofMillis(4_600);
 
-  private record Outcome(int rowIndex, Duration latency, @Nullable Throwable failure) {}
+  /** How long after its commit a healthy server may apply a change of the map. */
+  private static final Duration MAX_MAP_DELAY = Duration.ofMillis(50);
+
+  /** {@code wasClusterFull} says whether only one rack had space at any time during the write. */
+  private record Outcome(
+      int rowIndex, Duration latency, @Nullable Throwable failure, boolean wasClusterFull) {}
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -53,7 +56,8 @@ final class IsolationChecker {
   /** The range of each row key before the fault. The client may learn late of a move. */
   private final List<RangeRecord> initialRanges;
 
-  private final Map<String, RangeRecord> initialRangesByHost = new HashMap<>();
+  /** When a second rack last regained space, or {@link Long#MAX_VALUE} while none has any. */
+  private long fullEndNanos = Long.MIN_VALUE;
 
   /** Creates the table. Runs the simulation. */
   IsolationChecker(SimulatedCluster cluster) {
@@ -63,8 +67,6 @@ final class IsolationChecker {
     simulation.await(client.getAdmin().createTable(TABLE, rowKeys));
     initialRanges =
         rowKeys.stream().map(key -> cluster.getMetadata().getRange(TABLE, key)).toList();
-    initialRanges.forEach(
-        range -> initialRangesByHost.put(cluster.getMetadata().findOwnerHost(range), range));
     startWrites(/* isIncrement= */ true).forEach(simulation::await);
   }
 
@@ -72,24 +74,21 @@ final class IsolationChecker {
   Duration verifyHealthyRanges(List<Node> faultyServers, List<String> faultNames) {
     List<String> faultyHosts =
         faultyServers.stream().map(server -> server.getMachine().getHost()).toList();
-    List<CompletableFuture<Outcome>> writes = new ArrayList<>();
-    for (int round = 0; round < ROUND_COUNT; round++) {
-      writes.addAll(startWrites(/* isIncrement= */ round % 2 == 0));
-      simulation.runFor(ROUND_INTERVAL);
-    }
-    CommittedMetadata metadata = cluster.getMetadata();
     List<Node> fullServers =
         IntStream.range(0, faultyServers.size())
             .filter(index -> faultNames.get(index).equals(LastingFault.FULL_DISK.name()))
             .mapToObj(faultyServers::get)
             .toList();
-    // An evicted server has no space either until it registers again, which it may have done since.
-    List<Node> unusableServers =
-        faultyServers.stream()
-            .filter(server -> fullServers.contains(server) || wasEvicted(server))
-            .toList();
-    boolean isClusterFull =
-        metadata.isOneRackLeftWithout(fullServers.isEmpty() ? fullServers : unusableServers);
+    CommittedMetadata metadata = cluster.getMetadata();
+    // An evicted server can register again, so the cluster may be full only at times.
+    Runnable updateFullness = () -> recordFullness(metadata.isOneRackLeftWithout(fullServers));
+    metadata.setServerListener(updateFullness);
+    updateFullness.run();
+    List<CompletableFuture<Outcome>> writes = new ArrayList<>();
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      writes.addAll(startWrites(/* isIncrement= */ round % 2 == 0));
+      simulation.runFor(ROUND_INTERVAL);
+    }
     Duration highestLatency = Duration.ZERO;
     for (Outcome outcome : writes.stream().map(simulation::await).toList()) {
       RangeRecord range = metadata.getRange(TABLE, rowKeys.get(outcome.rowIndex));
@@ -101,7 +100,8 @@ final class IsolationChecker {
         cluster.getCounts().increment("check.healthy_range_writes");
         boolean isExpectedOutcome =
             outcome.failure == null
-                || (isClusterFull && SimulatedClient.isRefusalOfFullCluster(outcome.failure));
+                || (outcome.wasClusterFull
+                    && SimulatedClient.isRefusalOfFullCluster(outcome.failure));
         checkInvariant(
             isExpectedOutcome && outcome.latency.compareTo(MAX_LATENCY) <= 0,
             Kind.HEALTHY_RANGE_STALLED,
@@ -124,10 +124,9 @@ final class IsolationChecker {
     return highestLatency;
   }
 
-  /** Returns whether the log with which {@code server} owned an initial range has been closed. */
-  private boolean wasEvicted(Node server) {
-    RangeRecord range = initialRangesByHost.get(server.getMachine().getHost());
-    return range != null && cluster.getMetadata().findOwnerHost(range) == null;
+  private void recordFullness(boolean isClusterFull) {
+    fullEndNanos =
+        isClusterFull ? Long.MAX_VALUE : Math.min(fullEndNanos, simulation.getNowNanos());
   }
 
   private List<CompletableFuture<Outcome>> startWrites(boolean isIncrement) {
@@ -149,6 +148,9 @@ final class IsolationChecker {
         .handle(
             (result, failure) ->
                 new Outcome(
-                    rowIndex, Duration.ofNanos(simulation.getNowNanos() - startNanos), failure));
+                    rowIndex,
+                    Duration.ofNanos(simulation.getNowNanos() - startNanos),
+                    failure,
+                    startNanos - MAX_MAP_DELAY.toNanos() <= fullEndNanos));
   }
 }

@@ -13,8 +13,6 @@ import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -81,8 +79,6 @@ final class AnnouncedFailoverScenarioTest {
 
   @Test
   void changingMapAndSlowRepliesCostFewRequestsAndHideNoEviction() {
-    // The owner would otherwise lose its range for its slow replies.
-    simulation.await(scenario.getAdmin().changeSettings(Map.of("slow-timeout", "1h"), Set.of()));
     long startCount = sumLocationRequests();
     simulation.getMachines().stream()
         .filter(machine -> machine.getHost().startsWith("client-"))

@@ -86,8 +86,7 @@ final class FaultIsolationScenarioTest {
       if (violation != null) {
         assertThat(violation)
             .hasMessageContaining(Kind.HEALTHY_RANGE_STALLED.name())
-            .hasMessageFindingMatch(
-                "latency=PT([4-9]|1[01])[.\\d]*S failure=null|NOT_APPLIED: .* the cluster is full");
+            .hasMessageFindingMatch("latency=PT([4-9]|1[01])[.\\d]*S failure=null");
       }
       assertSoftly(softly -> softly.assertThat(violation).isNull());
     }
@@ -101,6 +100,26 @@ final class FaultIsolationScenarioTest {
 
     assertThat(scenario.cluster.getCounts().get("check.isolation.full_cluster_refusals"))
         .isPositive();
+  }
+
+  @Test
+  void checkerReportsRefusalsAfterAnEvictedServerHasReturnedWithSpace() {
+    Scenario scenario = new Scenario(seed, UNEVEN_RACKS);
+    SimulatedCluster cluster = scenario.cluster;
+    IsolationChecker checker = new IsolationChecker(cluster);
+    List<Node> servers = cluster.getServers().subList(0, 2);
+    Runnable unusedRepair = FULL_DISK.inject(cluster, servers.get(0));
+    servers.get(1).kill();
+    scenario.simulation.schedule(Duration.ofSeconds(1), servers.get(1)::start);
+    // The checker does not know this fault, so it expects space in the second rack.
+    scenario.simulation.schedule(
+        Duration.ofSeconds(4), () -> servers.forEach(server -> FULL_DISK.inject(cluster, server)));
+
+    assertThatThrownBy(
+            () ->
+                checker.verifyHealthyRanges(
+                    servers, List.of(FULL_DISK.name(), FaultType.SERVER_KILL.name())))
+        .hasMessageContainingAll(Kind.HEALTHY_RANGE_STALLED.name(), "the cluster is full");
   }
 
   @Test

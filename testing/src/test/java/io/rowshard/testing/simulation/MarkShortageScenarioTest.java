@@ -49,6 +49,7 @@ final class MarkShortageScenarioTest {
     savePuts(liveWriters);
 
     assertThat(scenario.getCount("server.session.spills")).isPositive().isEqualTo(spillCount);
+    assertThat(scenario.getCount("coordinator.moves")).as("moves to equally full servers").isZero();
   }
 
   private void savePuts(List<ClientCore> writers) {
