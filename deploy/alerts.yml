@@ -1,5 +1,5 @@
 # Example Prometheus rules for one cluster, scraped as job "rowshard".
-# docs/operations/failures.md says what to do about each alert.
+# docs/operations/runbooks.md has a section for each alert, under its name.
 groups:
   - name: rowshard
     rules:

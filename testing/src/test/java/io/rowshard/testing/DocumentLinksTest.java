@@ -15,11 +15,12 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** Requires each relative link of a Markdown file to name an existing file and heading. */
+/** Requires an existing file and heading for each relative Markdown link and for each alert. */
 final class DocumentLinksTest {
   private static final Path ROOT = Path.of("..");
   private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]*)#?([^)]*)\\)");
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
+  private static final Pattern ALERT = Pattern.compile("- alert: (\\w+)");
 
   @Test
   void linksResolve() throws IOException {
@@ -38,6 +39,20 @@ final class DocumentLinksTest {
 
     assertThat(linkCount).isPositive();
     assertThat(brokenLinks).isEmpty();
+  }
+
+  @Test
+  void eachAlertHasARunbook() throws IOException {
+    List<String> alertAnchors =
+        ALERT
+            .matcher(Files.readString(ROOT.resolve("deploy/alerts.yml")))
+            .results()
+            .map(alert -> alert.group(1).toLowerCase(Locale.ROOT))
+            .toList();
+
+    assertThat(alertAnchors)
+        .isNotEmpty()
+        .isSubsetOf(listAnchors(ROOT.resolve("docs/operations/runbooks.md")));
   }
 
   private static List<Path> listDocuments() throws IOException {

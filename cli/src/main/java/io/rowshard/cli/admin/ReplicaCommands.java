@@ -202,7 +202,7 @@ public final class ReplicaCommands {
               + pendingNote
               + describeUndecidedLogs(report)
               + "\nolder values and deleted rows may reappear there, and counters may disagree with their idempotency keys:"
-              + " a replay of the input does not repair them (see 'Repair after a loss' in docs/operations/failures.md)");
+              + " a replay of the input does not repair them (see 'Repair after a loss' in docs/operations/lost-disk.md)");
       checkArgument(
           isConfirmed,
           "the loss becomes permanent, even if a disk returns later; confirm with --yes");
@@ -320,7 +320,7 @@ public final class ReplicaCommands {
       }
       checkArgument(
           isConfirmed,
-          "after this command, %s; follow 'Repair after a loss' in docs/operations/failures.md, and confirm with --yes",
+          "after this command, %s; follow 'Repair after a loss' in docs/operations/lost-disk.md, and confirm with --yes",
           String.join(", and ", effects));
       options.apply(
           admin -> admin.finishRepair(repairs),
