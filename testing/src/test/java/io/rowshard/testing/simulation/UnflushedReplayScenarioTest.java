@@ -125,7 +125,7 @@ class UnflushedReplayScenarioTest {
     scenario.cluster.getCoordinators().forEach(this::cutOffOwnerFrom);
     simulation.await(scenario.observer.write(createAppend("c")));
     simulation.await(writer.write(createAppend("d")));
-    writer.closeWithoutReport(Duration.ofSeconds(1));
+    var unusedClose = writer.closeWithoutReport(Duration.ofSeconds(1));
     simulation.runFor(Duration.ofMillis(100));
     failOwner();
     scenario.network.heal();
