@@ -14,6 +14,7 @@ import io.rowshard.runtime.PeerIdentity.Role;
 import io.rowshard.runtime.TlsCredentials;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -123,6 +124,21 @@ final class TlsTransportTest {
     assertThat(echoedConnections).hasSize(2);
   }
 
+  /** An {@link SSLException} would be logged as the refusal of a certificate. */
+  @Test
+  void replyAfterThePeersCloseIsNoTlsFailure() throws Exception {
+    transport.omitsFin = true;
+    // The loop is blocked meanwhile, so one read returns both the frame and the close_notify alert.
+    runtime.call(
+        () -> {
+          sendFrame(100);
+          socket.shutdownOutput();
+          return true;
+        });
+    assertThat(closeCause.get()).isInstanceOf(EOFException.class);
+    assertThat(echoedConnections).hasSize(2);
+  }
+
   private void assertEcho(int byteCount) throws IOException {
     byte[] expected = sendFrame(byteCount);
     assertThat(receiveFrame()).isEqualTo(expected);
@@ -146,10 +162,18 @@ final class TlsTransportTest {
   /** Sends each TLS record in two parts, which the peer usually reads separately. */
   private final class FragmentingSocket extends Socket {
     boolean altersLastByte;
+    boolean omitsFin;
 
     FragmentingSocket(Address address) throws IOException {
       super(address.host(), address.port());
       setTcpNoDelay(true);
+    }
+
+    @Override
+    public void shutdownOutput() throws IOException {
+      if (!omitsFin) {
+        super.shutdownOutput();
+      }
     }
 
     @Override

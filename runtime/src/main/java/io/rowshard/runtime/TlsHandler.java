@@ -9,6 +9,8 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.io.EOFException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -71,8 +73,15 @@ final class TlsHandler extends SslHandler {
     return !mayHoldBytes;
   }
 
-  /** Fills the empty {@code target} with the records of {@code plaintext}. */
-  void encryptBytes(ByteBuf plaintext, ByteBuf target) throws SSLException {
+  /**
+   * Fills the empty {@code target} with the records of {@code plaintext}.
+   *
+   * @throws EOFException after the peer's close_notify alert, which also ends the engine's output
+   */
+  void encryptBytes(ByteBuf plaintext, ByteBuf target) throws IOException {
+    if (engine.isInboundDone()) {
+      throw new EOFException("the peer closed the connection");
+    }
     ByteBuffer source =
         plaintext.internalNioBuffer(plaintext.readerIndex(), plaintext.readableBytes());
     ByteBuffer output = target.internalNioBuffer(0, target.capacity());
