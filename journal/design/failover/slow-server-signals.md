@@ -25,7 +25,10 @@ The estimate misses packets that a starved machine drops below its sockets. The 
 ### Waits that are not the owner's
 
 The median of a tick's writes first included every wait in the scheduler. In `MarkShortageScenarioTest` all three servers wait for flushes, and in 5 of 24 seeds the one that waited longest
-shed ranges to peers that were as full. The first guess was the reload of marks, but exempting run reads changed no seed. With the wait for a backlog exempt too, none of 80 seeds sheds.
+shed ranges to peers that were as full. The first guess was the reload of marks, but exempting run reads changed no seed. With the wait for a backlog exempt too, none of the 78 seeds that finish moves a range.
+
+Two of 80 seeds still fail, because the first burst of 4,200 flushes exceeds the delivery timeout of 20 s. Its median was 12.4 s at 72060568, and is now 15.4 s over 24 seeds.
+Without recycled run files it is 12.6 s over 12 seeds. Why recycling slows this simulation is not established.
 
 ## Followers
 
