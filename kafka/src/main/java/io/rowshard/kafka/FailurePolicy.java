@@ -21,9 +21,11 @@ import org.slf4j.LoggerFactory;
 final class FailurePolicy implements WriteScheduler.FailureHandler {
   private static final Logger LOG = LoggerFactory.getLogger(FailurePolicy.class);
   private static final long RETRY_LOG_INTERVAL_NANOS = SECONDS.toNanos(10);
+  private static final int MAX_REPORT_ATTEMPT_COUNT = 10;
 
   private final boolean toleratesErrors;
   private final boolean isTableFromContent;
+  private final boolean hasDeadLetterQueue;
   private final @Nullable ErrantRecordReporter reporter;
   private final Queue<Future<Void>> reports = new ArrayDeque<>();
   private long retryCount;
@@ -32,9 +34,11 @@ final class FailurePolicy implements WriteScheduler.FailureHandler {
   FailurePolicy(
       boolean toleratesErrors,
       boolean isTableFromContent,
+      boolean hasDeadLetterQueue,
       @Nullable ErrantRecordReporter reporter) {
     this.toleratesErrors = toleratesErrors;
     this.isTableFromContent = isTableFromContent;
+    this.hasDeadLetterQueue = hasDeadLetterQueue;
     this.reporter = reporter;
   }
 
@@ -75,10 +79,30 @@ final class FailurePolicy implements WriteScheduler.FailureHandler {
       LOG.warn("{}; skipped, because errors.tolerance=all", error.getMessage());
       return;
     }
-    reports.add(reporter.report(record, error));
+    reports.add(startReport(reporter, record, error));
     while (!reports.isEmpty() && reports.element().isDone()) {
       awaitOldestReport();
     }
+  }
+
+  /**
+   * Returns a future with the outcome of the report. Connect discards an outcome that exists when
+   * its call returns, and reports success. That is nearly always the producer's refusal, as for a
+   * size or a missing permission, but can be a fast broker's confirmation, so this repeats it.
+   */
+  private Future<Void> startReport(
+      ErrantRecordReporter reporter, SinkRecord record, DataException error) {
+    for (int i = 0; i < MAX_REPORT_ATTEMPT_COUNT; i++) {
+      Future<Void> report = reporter.report(record, error);
+      if (!hasDeadLetterQueue || !report.isDone()) {
+        return report;
+      }
+    }
+    throw new ConnectException(
+        "the dead-letter queue's producer refuses a record, for the cause that the worker's"
+            + " DeadLetterQueueReporter has logged: "
+            + error.getMessage(),
+        error);
   }
 
   /** Waits until the dead-letter queue has every rejected record, or throws. */

@@ -56,6 +56,7 @@ public final class RowshardSinkTask extends SinkTask {
         new FailurePolicy(
             config.toleratesErrors(),
             mapper.getTable().usesSource(Template.Source.CONTENT),
+            config.hasDeadLetterQueue(),
             context.errantRecordReporter());
     client = RowshardClient.connect(config.createClientBuilder().build());
     writer = client.createWriter();

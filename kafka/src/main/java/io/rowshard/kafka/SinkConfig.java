@@ -132,6 +132,11 @@ final class SinkConfig extends AbstractConfig {
     return "all".equalsIgnoreCase(String.valueOf(originals().get("errors.tolerance")).strip());
   }
 
+  boolean hasDeadLetterQueue() {
+    Object topic = originals().get("errors.deadletterqueue.topic.name");
+    return topic != null && !topic.toString().isBlank();
+  }
+
   /** Returns the client's settings, or throws a {@link ConfigException}. */
   ClientConfig.Builder createClientBuilder() {
     ClientConfig.Builder builder =

@@ -7,6 +7,7 @@ import static io.rowshard.kafka.ConnectCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.rowshard.cli.LocalCluster;
@@ -205,6 +206,37 @@ final class ConnectIT {
     assertThat(errorsByOffset.get("5")).contains("overflow");
     assertThat(errorsByOffset.get("6")).contains("${value.id} is absent");
     assertThat(errorsByOffset.get("7")).contains(SinkConfig.TOMBSTONES);
+  }
+
+  @Test
+  void recordThatTheDeadLetterQueueRefusesIsNotCommitted() throws Exception {
+    String topic = "oversized";
+    createTopicAndTable(topic, 1);
+    connect.createTopic("oversized-rejected", 1);
+    String[] settings = {
+      "errors.tolerance=all",
+      "errors.deadletterqueue.topic.name=oversized-rejected",
+      "errors.deadletterqueue.context.headers.enable=true"
+    };
+    createBillingConnector(
+        topic, ObjectArrays.concat(settings, "producer.override.max.request.size=1000"));
+    long nowMillis = System.currentTimeMillis();
+    sendEvent(topic, "k".repeat(5000), 1, nowMillis, "5");
+    sendEvent(topic, "a", 2, nowMillis, "7");
+
+    waitUntil(
+        "the task fails or commits",
+        () ->
+            connect.sumCommittedOffsets(topic) > 0
+                || connect.fetchTasks(0, topic).findValuesAsText("state").contains("FAILED"));
+
+    assertThat(connect.sumCommittedOffsets(topic)).isZero();
+    assertThat(connect.fetchTasks(0, topic).get(0).get("trace").asText())
+        .contains("producer refuses a record", "topic=oversized partition=0 offset=0");
+    createBillingConnector(topic, settings);
+    waitUntil("all offsets are committed", () -> connect.sumCommittedOffsets(topic) == 2);
+    assertThat(readDeadLetters("oversized-rejected")).containsOnlyKeys("0");
+    assertThat(getRow(topic, "a").getLong("cents")).isEqualTo(7);
   }
 
   @Test

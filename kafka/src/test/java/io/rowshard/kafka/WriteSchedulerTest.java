@@ -79,7 +79,7 @@ final class WriteSchedulerTest {
   private final class Task {
     final Queue<Write> writes = new ArrayDeque<>();
     final WriteScheduler scheduler =
-        new WriteScheduler(this::addWrite, new FailurePolicy(false, false, null), () -> nowNanos);
+        new WriteScheduler(this::addWrite, new FailurePolicy(false, false, false, null), () -> nowNanos);
     int nextOffset;
 
     CompletableFuture<WriteResult> addWrite(Mutation mutation) {
@@ -162,7 +162,7 @@ final class WriteSchedulerTest {
   @ParameterizedTest
   @EnumSource(names = {"INVALID_ARGUMENT", "KEY_CONFLICT", "KEY_EXPIRED", "TABLE_NOT_FOUND"})
   void recordIsSkippedOnlyIfItWasNotApplied(ErrorCode code) {
-    FailurePolicy policy = new FailurePolicy(true, /* isTableFromContent= */ true, null);
+    FailurePolicy policy = new FailurePolicy(true, /* isTableFromContent= */ true, false, null);
 
     assertThat(policy.handleFailure(createRecord(0), createFailure(WriteStatus.UNKNOWN, code)))
         .isTrue();
@@ -173,7 +173,7 @@ final class WriteSchedulerTest {
   @ParameterizedTest
   @EnumSource(names = {"TABLE_NOT_FOUND", "PERMISSION_DENIED", "INCOMPATIBLE_CLUSTER"})
   void configurationErrorStopsEvenATolerantTask(ErrorCode code) {
-    FailurePolicy policy = new FailurePolicy(true, /* isTableFromContent= */ false, null);
+    FailurePolicy policy = new FailurePolicy(true, /* isTableFromContent= */ false, false, null);
 
     assertThatThrownBy(
             () ->
