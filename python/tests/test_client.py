@@ -109,6 +109,17 @@ def test_invalid_writes_fail_alone_and_are_reported_once(
         client.get("absent", "row")
 
 
+def test_oversized_table_name_gets_a_short_permanent_error(client: rowshard.Client) -> None:
+    name = "\u4e2d" * 100_000
+    with pytest.raises(rowshard.RowshardError, match=r"^TABLE_NOT_FOUND.*does not exist$"):
+        client.get(name, "row")
+    writer = client.create_writer()
+    writer.delete(name, "row")
+    with pytest.raises(rowshard.FlushError, match="TABLE_NOT_FOUND") as report:
+        writer.flush()
+    assert len(report.value.failures[0].message) < 1000
+
+
 def test_invalid_arguments_raise_at_once(client: rowshard.Client) -> None:
     writer = client.create_writer()
     with pytest.raises(ValueError, match="columns is empty"):
@@ -117,6 +128,8 @@ def test_invalid_arguments_raise_at_once(client: rowshard.Client) -> None:
         writer.delete("table", "row", "city")
     with pytest.raises(ValueError, match="idempotency_key is empty"):
         writer.increment("table", "row", {"cents": 1}, idempotency_key="")
+    with pytest.raises(TypeError, match="NoneType"):
+        writer.increment("table", "row", {"cents": None})  # type: ignore[dict-item]
     with pytest.raises(ValueError, match="exceeds the limit"):
         writer.put("table", "row", {"value": bytes(17 << 20)})
     writer.close()

@@ -119,7 +119,8 @@ class Writer:
         mutation.increment.SetInParent()
         _check_column_count(len(deltas))
         for column, delta in deltas.items():
-            mutation.increment.deltas.add(column=encode_data(column), value=delta)
+            # Unlike this assignment, a keyword argument would take None for 0.
+            mutation.increment.deltas.add(column=encode_data(column)).value = delta
         row = (table, encode_data(row_key))
         return self._add_write(
             request,

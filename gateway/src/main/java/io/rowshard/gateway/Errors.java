@@ -11,7 +11,19 @@ import org.slf4j.LoggerFactory;
 final class Errors {
   private static final Logger LOG = LoggerFactory.getLogger(Errors.class);
 
+  /** A character takes up to 9 bytes in gRPC's trailers, and callers accept 8 KiB of those. */
+  private static final int MAX_MESSAGE_LENGTH = 800;
+
   private Errors() {}
+
+  /** Returns the message of {@code failure}, without its middle if it quotes a long argument. */
+  static String abbreviateMessage(Throwable failure) {
+    String message = String.valueOf(failure.getMessage());
+    int partLength = MAX_MESSAGE_LENGTH / 2;
+    return message.length() <= MAX_MESSAGE_LENGTH
+        ? message
+        : message.substring(0, partLength) + "..." + message.substring(message.length() - partLength);
+  }
 
   /** Returns whether the same request can succeed later, or through another gateway. */
   static boolean isRetryable(ErrorCode code) {
@@ -21,11 +33,11 @@ final class Errors {
   /** The description of a client's failure starts with its {@link ErrorCode} and a colon. */
   static Status toStatus(Throwable failure) {
     if (failure instanceof RowshardException known) {
-      return toStatus(known.getCode()).withDescription(known.getCode() + ": " + known.getMessage());
+      return toStatus(known.getCode()).withDescription(known.getCode() + ": " + abbreviateMessage(known));
     } else if (failure instanceof StatusRuntimeException explicit) {
       return explicit.getStatus();
     } else if (failure instanceof IllegalArgumentException) {
-      return Status.INVALID_ARGUMENT.withDescription(failure.getMessage());
+      return Status.INVALID_ARGUMENT.withDescription(abbreviateMessage(failure));
     } else if (failure instanceof OutOfMemoryError) {
       return Status.UNAVAILABLE.withDescription(
           "the gateway is out of memory: " + failure.getMessage());

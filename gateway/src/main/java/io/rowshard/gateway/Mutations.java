@@ -161,7 +161,7 @@ final class Mutations {
         .setStatus(
             status == WriteStatus.NOT_APPLIED ? Outcome.Status.NOT_APPLIED : Outcome.Status.UNKNOWN)
         .setErrorCode(code.name())
-        .setErrorMessage(String.valueOf(cause.getMessage()))
+        .setErrorMessage(Errors.abbreviateMessage(cause))
         .setRetryable(status == WriteStatus.UNKNOWN || Errors.isRetryable(code))
         .build();
   }
