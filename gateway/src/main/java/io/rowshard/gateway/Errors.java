@@ -22,7 +22,9 @@ final class Errors {
     int partLength = MAX_MESSAGE_LENGTH / 2;
     return message.length() <= MAX_MESSAGE_LENGTH
         ? message
-        : message.substring(0, partLength) + "..." + message.substring(message.length() - partLength);
+        : message.substring(0, partLength)
+            + "..."
+            + message.substring(message.length() - partLength);
   }
 
   /** Returns whether the same request can succeed later, or through another gateway. */
@@ -33,7 +35,8 @@ final class Errors {
   /** The description of a client's failure starts with its {@link ErrorCode} and a colon. */
   static Status toStatus(Throwable failure) {
     if (failure instanceof RowshardException known) {
-      return toStatus(known.getCode()).withDescription(known.getCode() + ": " + abbreviateMessage(known));
+      return toStatus(known.getCode())
+          .withDescription(known.getCode() + ": " + abbreviateMessage(known));
     } else if (failure instanceof StatusRuntimeException explicit) {
       return explicit.getStatus();
     } else if (failure instanceof IllegalArgumentException) {

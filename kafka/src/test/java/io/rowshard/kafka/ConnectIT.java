@@ -7,9 +7,9 @@ import static io.rowshard.kafka.ConnectCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ObjectArrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.collect.ObjectArrays;
 import io.rowshard.cli.LocalCluster;
 import io.rowshard.cli.LocalNode;
 import io.rowshard.client.Row;

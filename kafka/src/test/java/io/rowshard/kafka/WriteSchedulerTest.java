@@ -79,7 +79,8 @@ final class WriteSchedulerTest {
   private final class Task {
     final Queue<Write> writes = new ArrayDeque<>();
     final WriteScheduler scheduler =
-        new WriteScheduler(this::addWrite, new FailurePolicy(false, false, false, null), () -> nowNanos);
+        new WriteScheduler(
+            this::addWrite, new FailurePolicy(false, false, false, null), () -> nowNanos);
     int nextOffset;
 
     CompletableFuture<WriteResult> addWrite(Mutation mutation) {
