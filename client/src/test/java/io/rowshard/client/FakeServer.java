@@ -51,6 +51,7 @@ final class FakeServer {
   final EventLoop loop;
   final List<ReceivedRequest> requests = new ArrayList<>();
   int mapRequestCount;
+  int sentRouteCount;
   int creditRequestCount;
   CreditRequest lastCreditRequest;
   int acknowledgementCount;
@@ -141,7 +142,7 @@ final class FakeServer {
           @Override
           public void run() {
             if (longPolls.remove(this) != null) {
-              responder.respond(
+              GetMapResponse response =
                   GetMapResponse.newBuilder()
                       .setClusterTimeMillis(loop.getWallClockMillis())
                       .addAllDeniedTableNames(
@@ -152,7 +153,9 @@ final class FakeServer {
                           cluster.map.getUpdate(
                               request.getVersion(),
                               table -> request.getTableNamesList().contains(table.getName())))
-                      .build());
+                      .build();
+              sentRouteCount += response.getMap().getRoutesCount();
+              responder.respond(response);
             }
           }
         };

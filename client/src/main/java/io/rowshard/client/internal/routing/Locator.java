@@ -1,5 +1,6 @@
 package io.rowshard.client.internal.routing;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -44,6 +45,15 @@ public final class Locator {
   /** Bounds the encoding of a map request without its table names. */
   private static final int MAX_SCALAR_FIELD_BYTES = 64;
 
+  /**
+   * Each route has its own map version, so a map up to this version has about 20 KB of routes at
+   * most. That is too little to justify a connection to another server.
+   */
+  private static final long MAX_SMALL_MAP_VERSION = 1_000;
+
+  /** A new client's first map, which lists the servers and tables but no routes. */
+  private record ServerListFetch(RpcChannel channel, long durationNanos) {}
+
   private final ClientContext context;
   private final LocationCache cache;
   private final ServerChannels channels;
@@ -66,7 +76,14 @@ public final class Locator {
   /** Whether the last fetch has failed, or its answer was too old for a waiter. */
   private boolean needsOtherSource;
 
-  private boolean isFetchFromLastUsedServer;
+  /**
+   * Set while the first routes are missing. They come from a random server, or else from this
+   * fetch's bootstrap server, which is known to be reachable.
+   */
+  private @Nullable ServerListFetch serverListFetch;
+
+  /** When another server replaces that of {@link #fetch}, unless it has sent a frame. */
+  private long fallbackNanos = Long.MAX_VALUE;
 
   private String lastFailure = "no server has answered";
   private long nextFetchNanos;
@@ -368,8 +385,8 @@ public final class Locator {
     }
     if (fetch != null && fetch.isLongPoll()) {
       checkLongPoll(fetch, nowNanos);
-    } else if (fetch != null && isFetchFromLastUsedServer) {
-      checkLastUsedServer(fetch, nowNanos);
+    } else if (fetch != null && fallbackNanos != Long.MAX_VALUE) {
+      checkOptionalSource(fetch, nowNanos);
     }
     timer.runBy(Math.min(redirectFetchNanos, fetch == null ? getFetchDueNanos() : Long.MAX_VALUE));
   }
@@ -408,11 +425,13 @@ public final class Locator {
     }
   }
 
-  /** That server may have failed during an idle period, and the waiters need no particular one. */
-  private void checkLastUsedServer(MapFetch pending, long nowNanos) {
-    long dueNanos = pending.startNanos + context.tuning().lateNanos();
-    if (nowNanos < dueNanos) {
-      timer.runBy(dueNanos);
+  /**
+   * The last used server may have failed during an idle period, and a new client's random one may
+   * be unreachable. The waiters need no particular server.
+   */
+  private void checkOptionalSource(MapFetch pending, long nowNanos) {
+    if (nowNanos < fallbackNanos) {
+      timer.runBy(fallbackNanos);
     } else if (!pending.hasReceivedFrame()) {
       channels.avoidServer(pending.channel.getAddress());
       needsOtherSource = true;
@@ -445,7 +464,10 @@ public final class Locator {
             : channels.choosePreferred(findPreferredSource(), lastSource);
     replacedPollChannel = null;
     isFetchFromAnnouncer = hasAnnouncedChange && channel == announcer;
-    isFetchFromLastUsedServer = prefersLastUsedServer() && channel == channels.getLastUsedChannel();
+    if (prefersBootstrapServer()) {
+      serverListFetch = null;
+    }
+    fallbackNanos = computeFallbackNanos(channel);
     lastSource = channel.getAddress();
     MapFetch started =
         new MapFetch(
@@ -460,15 +482,34 @@ public final class Locator {
             failure -> handleFailure(started, failure));
   }
 
+  private long computeFallbackNanos(RpcChannel source) {
+    long lateNanos = context.getNowNanos() + context.tuning().lateNanos();
+    if (serverListFetch != null) {
+      // On a slow link or in a busy process, this connection opens as slowly as the first one.
+      return lateNanos + serverListFetch.durationNanos();
+    }
+    return prefersLastUsedServer() && source == channels.getLastUsedChannel()
+        ? lateNanos
+        : Long.MAX_VALUE;
+  }
+
   /**
    * The HBase adapter's calls wait for a current map every few seconds. Its first source is the
    * server of the last read or write, so that they do not depend on an unrelated one.
    */
   private @Nullable RpcChannel findPreferredSource() {
+    if (prefersBootstrapServer()) {
+      return requireNonNull(serverListFetch).channel();
+    }
     if (prefersLastUsedServer()) {
       return channels.getLastUsedChannel();
     }
     return hasAnnouncedChange && !needsOtherSource ? announcer : replacedPollChannel;
+  }
+
+  private boolean prefersBootstrapServer() {
+    return serverListFetch != null
+        && (needsOtherSource || cache.getVersion() <= MAX_SMALL_MAP_VERSION);
   }
 
   private boolean prefersLastUsedServer() {
@@ -522,11 +563,16 @@ public final class Locator {
     // A server that has just started, or lost the coordinators, may be behind this client.
     boolean isCurrent = update.getVersion() > 0 && update.getVersion() >= cache.getVersion();
     boolean isChanged = isCurrent && update.getVersion() > cache.getOldestVersion();
+    boolean isFirstMap = cache.getVersion() == 0;
     if (isCurrent) {
       cache.apply(finished.request.getTableNamesList(), deniedTables, update);
       hasAnnouncedChange = announcedVersion > cache.getOldestVersion();
       channels.identifyBootstrapServers();
       cache.recordTableAges(response.getAgeNanosByTableIdMap(), nowNanos);
+      serverListFetch =
+          isFirstMap && !waiters.findMissingTables().isEmpty()
+              ? new ServerListFetch(finished.channel, nowNanos - finished.startNanos)
+              : null;
     }
     if (isChanged) {
       lastChangeNanos = nowNanos;
@@ -534,10 +580,6 @@ public final class Locator {
     }
     wasLastPollEmpty = finished.isLongPoll() && !isChanged;
     clock.addSample(response.getClusterTimeMillis(), nowNanos - finished.startNanos);
-    // A bootstrap address may be another name of a server, which must not get two sockets.
-    if (!cache.containsServer(finished.channel.getAddress())) {
-      finished.channel.disconnect();
-    }
     lastFailure =
         clock.isSet()
             ? "the map of server=" + lastSource + " is at version " + update.getVersion()
@@ -546,7 +588,13 @@ public final class Locator {
       waiters.completeAnswered(finished, deniedTables);
     }
     waiters.failThrough(nowNanos, new RpcException(Code.TIMEOUT, lastFailure));
-    needsOtherSource = waiters.hasWaiterBefore(finished);
+    boolean isServerList = isFirstMap && serverListFetch != null;
+    needsOtherSource = !isServerList && waiters.hasWaiterBefore(finished);
+    // A bootstrap address may be another name of a server, which must not get two sockets.
+    if (!cache.containsServer(finished.channel.getAddress())
+        && !(isServerList && prefersBootstrapServer() && !waiters.isEmpty())) {
+      finished.channel.disconnect();
+    }
     if (needsOtherSource) {
       nextFetchNanos = staleRetries.recordRefusal(0, nowNanos);
     } else {

@@ -66,14 +66,15 @@ final class MapWaiters {
     return needsCurrentMap;
   }
 
-  /** Returns the tables that need a snapshot. One that seems not to exist needs only a delta. */
+  /**
+   * Returns the tables that need a snapshot. One that seems not to exist needs only a delta. A new
+   * client knows no table, so its first request asks a bootstrap server for no routes.
+   */
   Set<String> findMissingTables() {
     Set<String> missingTables = new LinkedHashSet<>();
     for (Waiter waiter : waiters) {
       String table = waiter.table();
-      if (table != null
-          && cache.getRoutes(table) == null
-          && (cache.getVersion() == 0 || cache.getTable(table) != null)) {
+      if (table != null && cache.getRoutes(table) == null && cache.getTable(table) != null) {
         missingTables.add(table);
       }
     }
