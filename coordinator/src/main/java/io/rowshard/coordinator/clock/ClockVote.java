@@ -61,15 +61,25 @@ final class ClockVote {
     }
   }
 
+  private static final Comparator<Interval> LOWER_BOUND_ORDER =
+      Comparator.comparingLong(Interval::earliestMillis).reversed();
+  private static final Comparator<Interval> UPPER_BOUND_ORDER =
+      Comparator.comparingLong(Interval::latestMillis);
+
   private final Set<String> machines = new HashSet<>();
   private final Set<String> serverMachines = new HashSet<>();
   private final Map<String, Interval> readingsByMachine = new HashMap<>();
+
+  /** Each tick evaluates several quorums over the same readings, so they are sorted only once. */
+  private final Map<Comparator<Interval>, List<Map.Entry<String, Interval>>> readingsByOrder =
+      new HashMap<>();
 
   /**
    * Adds one process, whose {@code reading} is null if it does not respond. A machine has one vote,
    * which covers the readings of all its processes.
    */
   void addProcess(Role role, String machine, @Nullable Interval reading) {
+    readingsByOrder.clear();
     machines.add(machine);
     if (role == Role.SERVER) {
       serverMachines.add(machine);
@@ -151,11 +161,8 @@ final class ClockVote {
    * Returns the latest time that a quorum has reached, and the earliest that one has not passed.
    */
   private @Nullable Interval findBounds(Predicate<Tally> isQuorum) {
-    Interval lower =
-        findDecidingReading(
-            isQuorum, Comparator.comparingLong(Interval::earliestMillis).reversed());
-    Interval upper =
-        findDecidingReading(isQuorum, Comparator.comparingLong(Interval::latestMillis));
+    Interval lower = findDecidingReading(isQuorum, LOWER_BOUND_ORDER);
+    Interval upper = findDecidingReading(isQuorum, UPPER_BOUND_ORDER);
     return lower == null || upper == null
         ? null
         : new Interval(lower.earliestMillis(), upper.latestMillis());
@@ -165,7 +172,7 @@ final class ClockVote {
   private @Nullable Interval findDecidingReading(
       Predicate<Tally> isQuorum, Comparator<Interval> order) {
     List<Map.Entry<String, Interval>> readings =
-        readingsByMachine.entrySet().stream().sorted(Map.Entry.comparingByValue(order)).toList();
+        readingsByOrder.computeIfAbsent(order, this::sortReadings);
     int serverCount = 0;
     for (int index = 0; index < readings.size(); index++) {
       serverCount += serverMachines.contains(readings.get(index).getKey()) ? 1 : 0;
@@ -174,5 +181,9 @@ final class ClockVote {
       }
     }
     return null;
+  }
+
+  private List<Map.Entry<String, Interval>> sortReadings(Comparator<Interval> order) {
+    return readingsByMachine.entrySet().stream().sorted(Map.Entry.comparingByValue(order)).toList();
   }
 }

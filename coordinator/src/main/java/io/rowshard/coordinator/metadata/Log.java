@@ -15,6 +15,9 @@ public final class Log {
   /** The ranges assigned to this log, oldest assignment first. */
   public final Set<Range> ranges = new LinkedHashSet<>();
 
+  /** A cached hash of the assignments of {@link #ranges}. {@link Metadata#markChanged} clears it. */
+  public OptionalLong assignmentHash = OptionalLong.empty();
+
   public int openingRangeCount;
 
   /** The number of ranges whose unflushed records may be in this log. */

@@ -212,8 +212,7 @@ public final class MembershipService {
   }
 
   private long computeMeanStoredBytes() {
-    long liveCount = metadata.getServers().stream().filter(server -> server.info.getLive()).count();
-    return metadata.getFiles().getRunBytes() / Math.max(1, liveCount);
+    return metadata.getFiles().getRunBytes() / Math.max(1, metadata.getLiveServerCount());
   }
 
   private void recordLoads(Log log, List<RangeLoad> loads) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.Assignment;
@@ -12,26 +13,69 @@ import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class AssignmentListsTest {
   private static final int RANGE_COUNT = 2_500;
 
+  private final Metadata metadata = new Metadata(Map.of(), new Random(1), 1 << 30);
+
+  @BeforeEach
+  void createTable() {
+    metadata.putTable(
+        TableInfo.newBuilder().setTableId(metadata.allocateTableId()).setName("t"), 7);
+  }
+
+  @Test
+  void tagFollowsEachChangeOfTheAssignments() {
+    Log source = openLog("a");
+    Log target = openLog("b");
+    long emptyTag = AssignmentLists.computeTag(metadata, source);
+    Range range = metadata.createRange(RangeRecord.newBuilder().setTableId(1), source);
+    long openingTag = AssignmentLists.computeTag(metadata, source);
+    metadata.updateRange(
+        range,
+        range.decodeRecord().toBuilder()
+            .clearPendingLogs()
+            .setDataLogId(source.id)
+            .setDataEpoch(range.getEpoch())
+            .build());
+    assertThat(List.of(emptyTag, openingTag, AssignmentLists.computeTag(metadata, source)))
+        .doesNotHaveDuplicates();
+
+    long emptyTargetTag = AssignmentLists.computeTag(metadata, target);
+    metadata.assignRange(
+        range, range.decodeRecord().toBuilder().clearDataLogId().clearDataEpoch(), target);
+    assertThat(AssignmentLists.computeTag(metadata, source)).isEqualTo(emptyTag);
+    assertThat(AssignmentLists.computeTag(metadata, target)).isNotEqualTo(emptyTargetTag);
+
+    metadata.deleteRange(range);
+    assertThat(AssignmentLists.computeTag(metadata, target)).isEqualTo(emptyTargetTag);
+  }
+
+  @Test
+  void tagOfAnOpeningRangeFollowsTheLossDecisions() {
+    Log owner = openLog("a");
+    Log closed = openLog("b");
+    metadata.createRange(RangeRecord.newBuilder().setTableId(1), owner);
+    metadata.closeLog(closed);
+    long initialTag = AssignmentLists.computeTag(metadata, owner);
+
+    metadata.putLog(closed.record.toBuilder().addAcceptedSegmentIds(5).build());
+    assertThat(AssignmentLists.computeTag(metadata, owner)).isNotEqualTo(initialTag);
+
+    metadata.markFenced(closed); // No range needs the log, so this deletes it.
+    assertThat(AssignmentLists.computeTag(metadata, owner)).isEqualTo(initialTag);
+  }
+
   /** An owner drops each unlisted range, with the pending records that it has acknowledged. */
   @Test
   void listThatLacksSpaceForRecordsStillNamesEveryRange() {
-    Metadata metadata = new Metadata(Map.of(), new Random(1), 1 << 30);
-    Server server =
-        metadata.putServer(
-            ServerInfo.newBuilder()
-                .setServerId(metadata.allocateServerId())
-                .setClientAddress("a:7400")
-                .setPeerAddress("a:7900"));
-    metadata.putTable(
-        TableInfo.newBuilder().setTableId(metadata.allocateTableId()).setName("t"), 7);
-    Log log = metadata.openLog(server, 0);
+    Log log = openLog("a");
     for (int index = 0; index < RANGE_COUNT; index++) {
       metadata.createRange(
           RangeRecord.newBuilder()
@@ -46,6 +90,16 @@ class AssignmentListsTest {
     assertThat(list.getAssignmentsCount()).isEqualTo(RANGE_COUNT);
     assertThat(list.getAssignmentsList().stream().filter(Assignment::hasRecord).count())
         .isBetween(2_000L, 2_048L);
+  }
+
+  private Log openLog(String host) {
+    Server server =
+        metadata.putServer(
+            ServerInfo.newBuilder()
+                .setServerId(metadata.allocateServerId())
+                .setClientAddress(host + ":7400")
+                .setPeerAddress(host + ":7900"));
+    return metadata.openLog(server, 0);
   }
 
   private static ByteString createLongKey(int index) {
