@@ -15,7 +15,9 @@ public final class Log {
   /** The ranges assigned to this log, oldest assignment first. */
   public final Set<Range> ranges = new LinkedHashSet<>();
 
-  /** A cached hash of the assignments of {@link #ranges}. {@link Metadata#markChanged} clears it. */
+  /**
+   * A cached hash of the assignments of {@link #ranges}. {@link Metadata#markChanged} clears it.
+   */
   public OptionalLong assignmentHash = OptionalLong.empty();
 
   public int openingRangeCount;

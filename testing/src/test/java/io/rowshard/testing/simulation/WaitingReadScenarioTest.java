@@ -43,7 +43,9 @@ final class WaitingReadScenarioTest {
 
     simulation.await(reads, Duration.ofMillis(100));
     assertThat(client.getMetrics().getReadRequestCount()).isEqualTo(READ_COUNT);
-    assertThat(client.getMetrics().getLocationRequestCount()).isLessThanOrEqualTo(3);
+    assertThat(client.getMetrics().getLocationRequestCount() - 1)
+        .as("map requests apart from the new client's request for the server list")
+        .isLessThanOrEqualTo(3);
   }
 
   /** One request is lost with its connection, one has the old epoch, and one the new epoch. */
