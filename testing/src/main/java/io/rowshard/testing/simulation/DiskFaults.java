@@ -175,13 +175,13 @@ final class DiskFaults {
   void mountForeignDirectory(Node server, SimulatedDisk.Snapshot content, Duration duration) {
     if (tryHideDirectory(FaultType.FOREIGN_DISK, server, duration)) {
       getDisk(server).restore(content);
-      List<String> expectedNames = ReplicaFiles.listFileNames(server.getMachine());
+      List<String> expectedNames = ReplicaFiles.listFinalNames(server.getMachine());
       schedule.scheduleRepair(
           duration,
           () -> {
             ViolationError.checkInvariant(
                 server.isRetired()
-                    || ReplicaFiles.listFileNames(server.getMachine()).equals(expectedNames),
+                    || ReplicaFiles.listFinalNames(server.getMachine()).equals(expectedNames),
                 Kind.FOREIGN_CLUSTER,
                 "%s changed the replicas of another cluster",
                 server);

@@ -37,15 +37,20 @@ final class ReplicaFiles {
     return HexFormat.fromHexDigitsToLong(fileName, 0, FILE_ID_DIGITS);
   }
 
-  /** Returns the ID in the descriptor of a recycled file, and otherwise that in the name. */
   private static long findFileId(SimulatedMachine machine, String fileName) {
+    return parseFileId(findFinalName(machine, fileName));
+  }
+
+  /** Returns the name in the descriptor of a recycled file, and otherwise {@code fileName}. */
+  private static String findFinalName(SimulatedMachine machine, String fileName) {
     ByteBuffer block = isRecycled(fileName) ? machine.getDisk().readLastBlock(fileName) : null;
     return block != null
             && block.getInt(DESCRIPTOR_OFFSET + 16) == DESCRIPTOR_MAGIC
             && PreviousFormatChecker.hasChecksum(
                 block, DESCRIPTOR_OFFSET, 20, block.getInt(DESCRIPTOR_OFFSET + 20))
-        ? block.getLong(DESCRIPTOR_OFFSET)
-        : parseFileId(fileName);
+        ? "%016x-%016x.run"
+            .formatted(block.getLong(DESCRIPTOR_OFFSET), block.getLong(DESCRIPTOR_OFFSET + 8))
+        : fileName;
   }
 
   static boolean isLogReplica(String fileName) {
@@ -58,6 +63,14 @@ final class ReplicaFiles {
 
   static List<String> listFileNames(SimulatedMachine machine) {
     return machine.getDisk().listFiles().stream().filter(name -> isReplica(machine, name)).toList();
+  }
+
+  /** Returns the replicas' sorted names after a start has repeated their unsynced renames. */
+  static List<String> listFinalNames(SimulatedMachine machine) {
+    return listFileNames(machine).stream()
+        .map(name -> findFinalName(machine, name))
+        .sorted()
+        .toList();
   }
 
   /** Deletes the machine's replicas of {@code fileIds}, as another program might. */
