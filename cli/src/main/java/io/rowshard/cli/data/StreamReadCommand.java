@@ -1,6 +1,7 @@
 package io.rowshard.cli.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Enums;
 import com.google.common.base.Stopwatch;
@@ -204,12 +205,13 @@ public final class StreamReadCommand extends DataCommand {
     return cursor;
   }
 
-  /** A crash leaves the previous cursor or this one. */
+  /** A crash leaves the previous cursor or this one. Without a file, a restart would skip changes. */
   private void storeCursor(ChangeCursor cursor) throws IOException {
     if (cursorFile != null) {
       Path partialFile = cursorFile.resolveSibling(cursorFile.getFileName() + ".partial");
       DurableFiles.syncPath(Files.write(partialFile, cursor.toByteArray()));
       Files.move(partialFile, cursorFile, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncPath(requireNonNull(cursorFile.toAbsolutePath().getParent()));
     }
   }
 }

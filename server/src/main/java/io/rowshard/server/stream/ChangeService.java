@@ -253,8 +253,16 @@ public final class ChangeService {
         return completedFuture(
             createFailure(
                 Status.EXPIRED,
-                "position=%d is below floor_position=%d of %s"
+                "position=%d is below floor_position=%d of %s; the changes were dropped after their retention, by a purge, or for full or lost disks"
                     .formatted(span.getPosition(), floorPosition, range)));
+      }
+      // No owner of the range has served a position above that of its current one.
+      if (span.getPosition() > closedPosition) {
+        return completedFuture(
+            createFailure(
+                Status.EXPIRED,
+                "position=%d is above closed_position=%d of %s; the cluster was rolled back to, or started from, an older copy of its disks"
+                    .formatted(span.getPosition(), closedPosition, range)));
       }
       if (span.getPosition() < lossPosition
           && !request.getAcknowledgedLossPositionsList().contains(lossPosition)) {

@@ -429,8 +429,7 @@ final class ChangeFetcher {
               () ->
                   createFailure(
                       ErrorCode.CURSOR_EXPIRED,
-                      page.getReason()
-                          + "; the changes were dropped after their retention, by a purge, or for full or lost disks"));
+                      page.getReason()));
       case DATA_LOST ->
           handleGap(
               span,

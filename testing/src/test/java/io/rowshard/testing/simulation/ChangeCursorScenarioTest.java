@@ -1,0 +1,66 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static io.rowshard.testing.simulation.Scenario.createPut;
+import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.ExpiryPolicy;
+import io.rowshard.client.Put;
+import io.rowshard.client.StartPosition;
+import io.rowshard.protocol.proto.ChangeCursorRecord;
+import io.rowshard.protocol.proto.ChangeSpan;
+import io.rowshard.protocol.stream.Positions;
+import io.rowshard.simulator.Simulation;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Cursors at the bounds of a stream's history. Durations are virtual. */
+@ForEachSeed
+class ChangeCursorScenarioTest {
+  private final Scenario scenario;
+  private final Simulation simulation;
+
+  ChangeCursorScenarioTest(long seed) {
+    scenario = new Scenario(seed);
+    simulation = scenario.simulation;
+  }
+
+  /** A consumer has such a cursor after all disks of the cluster are restored from older copies. */
+  @Test
+  void cursorAheadOfTheClusterIsAGap() {
+    simulation.await(enableStream(Duration.ofHours(1)));
+    ScenarioReader reader = new ScenarioReader(scenario, StartPosition.LATEST);
+    ChangeCursorRecord.Builder cursor = reader.cursor.toBuilder();
+    ChangeSpan.Builder span = cursor.getSpansBuilder(0);
+    span.setPosition(span.getPosition() + Positions.getTickStart(3_600));
+    reader.cursor = cursor.build();
+    scenario.save(createPut("below the cursor"));
+
+    assertThat(reader.awaitFailure())
+        .hasMessageContaining("rolled back")
+        .extracting("code")
+        .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    reader.policy = ExpiryPolicy.RESYNC;
+    assertThat(reader.catchUp().foldRows().values()).containsExactly(scenario.readRow());
+  }
+
+  @Test
+  void enablingWaitsForAnOwnerThatMissesIt() {
+    scenario.save(createPut("unrecorded"));
+    Node owner = scenario.getOwner();
+    scenario.cluster.getCoordinators().forEach(node -> scenario.network.block(node.getMachine(), owner.getMachine()));
+    simulation.await(enableStream(Duration.ofHours(1)));
+    scenario.save(createPut("recorded"));
+    scenario.network.heal();
+
+    assertThat(new ScenarioReader(scenario, StartPosition.EARLIEST).catchUp().listValues())
+        .containsExactly("recorded");
+  }
+
+  private CompletableFuture<Void> enableStream(Duration retention) {
+    return scenario.getAdmin().enableChangeStream(TABLE, retention);
+  }
+}
