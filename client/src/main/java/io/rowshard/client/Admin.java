@@ -48,10 +48,8 @@ public interface Admin {
    */
   void declareTableOrigin(String table, String origin);
 
-  /** Enables a change stream with {@link #DEFAULT_STREAM_RETENTION}. */
-  default void enableChangeStream(String table) {
-    enableChangeStream(table, DEFAULT_STREAM_RETENTION);
-  }
+  /** Enables a change stream with {@link #DEFAULT_STREAM_RETENTION}, unless the table has one. */
+  void enableChangeStream(String table);
 
   /**
    * Records every write to {@code table} that is issued after this call, and keeps it for {@code

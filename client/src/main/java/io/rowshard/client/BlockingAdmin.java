@@ -42,6 +42,11 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void enableChangeStream(String table) {
+    Blocking.await(admin.enableChangeStream(table));
+  }
+
+  @Override
   public void enableChangeStream(String table, Duration retention) {
     Blocking.await(admin.enableChangeStream(table, retention));
   }

@@ -60,7 +60,8 @@ public enum ErrorCode {
   /** The cursor belongs to an earlier stream, an earlier table of that name, or another cluster. */
   STREAM_REPLACED,
   /**
-   * Changes after the cursor are gone, because of the retention, a purge, or full or lost disks.
+   * Changes after the cursor are gone, because of the retention, a purge, or full or lost disks; or
+   * the cursor is ahead of a cluster that was rolled back.
    */
   CURSOR_EXPIRED,
   /** An operator has accepted a loss of writes after the cursor; see {@link DataLossException}. */

@@ -7,7 +7,7 @@ public enum StartPosition {
    * it.
    */
   LATEST,
-  /** At the oldest change that each range retains. */
+  /** At the oldest change within the retention, or somewhat earlier. */
   EARLIEST,
   /**
    * With a {@link Change.Type#STATE} for each row, followed by exactly the later changes of that

@@ -7,6 +7,9 @@ public interface ChangeSource {
   /** Returns the highest position that is not retained. The table must have a stream. */
   long getFloorPosition();
 
+  /** Returns a position from the floor on, which precedes every change within the retention. */
+  long getEarliestPosition();
+
   /** Returns a position that neither a change of the range nor its floor exceeds. */
   long getLastPosition();
 

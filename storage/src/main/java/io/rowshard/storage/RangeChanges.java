@@ -35,6 +35,12 @@ final class RangeChanges implements ChangeSource {
 
   private static final long MAX_PURGE_WAIT_NANOS = SECONDS.toNanos(60);
 
+  /**
+   * Files outlive the retention by this share of it. Without that, the file at which a reader
+   * starts from the earliest position would already be due to be dropped.
+   */
+  private static final double RETENTION_MARGIN_SHARE = 1.0 / 8;
+
   private final RangeState state;
   private final ChangeFiles changeFiles;
   private final ChangeFileCompactor compactor;
@@ -78,6 +84,19 @@ final class RangeChanges implements ChangeSource {
   @Override
   public long getFloorPosition() {
     return Math.max(floorPosition, state.clock.getTable().getChangeStream().getStartPosition());
+  }
+
+  @Override
+  public long getEarliestPosition() {
+    long retentionMillis = state.clock.getTable().getChangeStream().getRetentionMillis();
+    return files.stream()
+        .takeWhile(file -> isOlderThan(file, retentionMillis))
+        .mapToLong(ChangeFile::lastPosition)
+        .reduce(getFloorPosition(), Math::max);
+  }
+
+  private boolean isOlderThan(ChangeFile file, long ageMillis) {
+    return file.timeMillis() + ageMillis < state.engine.clock().getExpiryTimeMillis();
   }
 
   @Override
@@ -252,8 +271,7 @@ final class RangeChanges implements ChangeSource {
     ChangeStream stream = table.getChangeStream();
     return !table.hasChangeStream()
         || file.lastPosition() <= stream.getStartPosition()
-        || file.timeMillis() + stream.getRetentionMillis()
-            < state.engine.clock().getExpiryTimeMillis()
+        || isOlderThan(file, (long) (stream.getRetentionMillis() * (1 + RETENTION_MARGIN_SHARE)))
         || (file.lastPosition() <= purgePosition
             && state.engine.loop().getMonotonicNanos() >= purgeDueNanos);
   }

@@ -1,10 +1,7 @@
 package io.rowshard.cli.admin;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.rowshard.cli.data.StreamReadCommand;
 import io.rowshard.cli.node.DurationConverter;
-import io.rowshard.client.Admin;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,14 +25,19 @@ public final class StreamCommand {
               names = "--retention",
               paramLabel = "DURATION",
               converter = DurationConverter.class,
-              description = "How long changes are kept, from 1s to 24h. Default: 25min.")
+              description =
+                  "How long changes are kept, from 1s to 24h. Default: unchanged, or 25min for a new stream.")
           @Nullable Duration retention,
       @Mixin AdminOptions options) {
-    Duration chosen = requireNonNullElse(retention, Admin.DEFAULT_STREAM_RETENTION);
+    if (retention == null) {
+      options.apply(
+          admin -> admin.enableChangeStream(table), "table " + table + " has a change stream");
+      return;
+    }
     options.apply(
-        admin -> admin.enableChangeStream(table, chosen),
+        admin -> admin.enableChangeStream(table, retention),
         "table %s has a change stream with a retention of %s"
-            .formatted(table, DurationConverter.format(chosen)));
+            .formatted(table, DurationConverter.format(retention)));
   }
 
   @Command(

@@ -205,7 +205,9 @@ public final class StreamReadCommand extends DataCommand {
     return cursor;
   }
 
-  /** A crash leaves the previous cursor or this one. Without a file, a restart would skip changes. */
+  /**
+   * A crash leaves the previous cursor or this one. Without a file, a restart would skip changes.
+   */
   private void storeCursor(ChangeCursor cursor) throws IOException {
     if (cursorFile != null) {
       Path partialFile = cursorFile.resolveSibling(cursorFile.getFileName() + ".partial");

@@ -241,7 +241,8 @@ public final class ChangeService {
       long floorPosition = changes.getFloorPosition();
       long lossPosition = range.getLossBound().getPosition();
       if (request.getMode() != Mode.READ) {
-        long position = request.getMode() == Mode.SEEK_LATEST ? closedPosition : floorPosition;
+        long position =
+            request.getMode() == Mode.SEEK_LATEST ? closedPosition : changes.getEarliestPosition();
         // The floor can be ahead of the committed changes, if a flush and a drop followed the
         // sample.
         return completedFuture(

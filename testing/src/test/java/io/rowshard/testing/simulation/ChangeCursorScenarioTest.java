@@ -2,18 +2,20 @@ package io.rowshard.testing.simulation;
 
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createPut;
-import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.client.Admin;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.ExpiryPolicy;
-import io.rowshard.client.Put;
 import io.rowshard.client.StartPosition;
+import io.rowshard.node.http.StatusReport;
 import io.rowshard.protocol.proto.ChangeCursorRecord;
 import io.rowshard.protocol.proto.ChangeSpan;
 import io.rowshard.protocol.stream.Positions;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -48,10 +50,49 @@ class ChangeCursorScenarioTest {
   }
 
   @Test
+  void earliestCursorOfAStreamThatDropsFilesCanBeRead() {
+    simulation.await(enableStream(Duration.ofSeconds(80)));
+    List<String> values = new ArrayList<>();
+    for (int index = 0; index < 50; index++) {
+      values.add("v" + index);
+      scenario.save(createPut("v" + index));
+      scenario.flushTable(); // This takes about 2 s.
+    }
+    ScenarioReader reader = new ScenarioReader(scenario, StartPosition.EARLIEST);
+    simulation.runFor(Duration.ofSeconds(6));
+
+    List<String> delivered = reader.catchUp().listValues();
+    assertThat(delivered).hasSizeBetween(35, 42);
+    assertThat(delivered).isEqualTo(values.subList(50 - delivered.size(), 50));
+  }
+
+  @Test
+  void enablingWithoutARetentionKeepsThatOfAnExistingStream() {
+    simulation.await(scenario.getAdmin().enableChangeStream(TABLE));
+    assertThat(getRetention()).isEqualTo(Admin.DEFAULT_STREAM_RETENTION);
+    simulation.await(enableStream(Duration.ofHours(24)));
+    simulation.await(scenario.getAdmin().enableChangeStream(TABLE));
+
+    assertThat(getRetention()).isEqualTo(Duration.ofHours(24));
+  }
+
+  private Duration getRetention() {
+    return Duration.ofMillis(
+        StatusReport.create(simulation.await(scenario.getAdmin().getClusterStatus()))
+            .load()
+            .streams()
+            .get(0)
+            .retentionMillis());
+  }
+
+  @Test
   void enablingWaitsForAnOwnerThatMissesIt() {
     scenario.save(createPut("unrecorded"));
     Node owner = scenario.getOwner();
-    scenario.cluster.getCoordinators().forEach(node -> scenario.network.block(node.getMachine(), owner.getMachine()));
+    scenario
+        .cluster
+        .getCoordinators()
+        .forEach(node -> scenario.network.block(node.getMachine(), owner.getMachine()));
     simulation.await(enableStream(Duration.ofHours(1)));
     scenario.save(createPut("recorded"));
     scenario.network.heal();

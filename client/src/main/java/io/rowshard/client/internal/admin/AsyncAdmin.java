@@ -69,6 +69,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -195,20 +196,32 @@ public final class AsyncAdmin {
                 found -> sendCommand(operation, request.setBaseMapVersion(found.getMapVersion()))));
   }
 
+  /** An existing stream keeps its retention, because a shorter one would drop changes. */
+  public CompletableFuture<Void> enableChangeStream(String table) {
+    return setChangeStream(
+        "enableChangeStream",
+        table,
+        info ->
+            info.hasChangeStream()
+                ? info.getChangeStream().getRetentionMillis()
+                : Admin.DEFAULT_STREAM_RETENTION.toMillis());
+  }
+
   public CompletableFuture<Void> enableChangeStream(String table, Duration retention) {
     checkArgument(
         retention.compareTo(Duration.ofMillis(Limits.MIN_STREAM_RETENTION_MILLIS)) >= 0
             && retention.compareTo(Duration.ofMillis(Limits.MAX_STREAM_RETENTION_MILLIS)) <= 0,
         "retention=%s must be from 1 second to 24 hours",
         retention);
-    return setChangeStream("enableChangeStream", table, retention.toMillis());
+    return setChangeStream("enableChangeStream", table, info -> retention.toMillis());
   }
 
   public CompletableFuture<Void> disableChangeStream(String table) {
-    return setChangeStream("disableChangeStream", table, /* retentionMillis= */ 0);
+    return setChangeStream("disableChangeStream", table, info -> 0);
   }
 
-  private CompletableFuture<Void> setChangeStream(String verb, String table, long retentionMillis) {
+  private CompletableFuture<Void> setChangeStream(
+      String verb, String table, ToLongFunction<TableInfo> retentionMillis) {
     return changeTable(
         verb,
         table,
@@ -217,7 +230,7 @@ public final class AsyncAdmin {
                 .setSetChangeStream(
                     AdminRequest.SetChangeStream.newBuilder()
                         .setTableId(info.getTableId())
-                        .setRetentionMillis(retentionMillis)));
+                        .setRetentionMillis(retentionMillis.applyAsLong(info))));
   }
 
   public CompletableFuture<Void> dropTable(String table) {

@@ -424,12 +424,7 @@ final class ChangeFetcher {
         }
       }
       case EXPIRED ->
-          handleGap(
-              span,
-              () ->
-                  createFailure(
-                      ErrorCode.CURSOR_EXPIRED,
-                      page.getReason()));
+          handleGap(span, () -> createFailure(ErrorCode.CURSOR_EXPIRED, page.getReason()));
       case DATA_LOST ->
           handleGap(
               span,
