@@ -26,8 +26,8 @@ public final class ChangeBatch {
   }
 
   /**
-   * Returns a cluster time such that every write to the cursor's keys that was saved before it is
-   * in this batch or before it. It is 0 until the reader has caught up once.
+   * Returns a time, as exact as cell timestamps, such that every write to the cursor's keys that
+   * was saved before it is in this batch or before it. It is 0 until the reader has caught up once.
    */
   public long getWatermarkMillis() {
     return fetched.watermarkMillis();

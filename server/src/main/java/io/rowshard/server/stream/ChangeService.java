@@ -140,7 +140,8 @@ public final class ChangeService {
       this.responder = responder;
       this.releaseMemory = releaseMemory;
       remainingBytes = byteLimit;
-      response.setWatermarkMillis(clock.getTimeMillis());
+      // The estimate of the cluster time can be ahead of every clock, and so of later writes.
+      response.setWatermarkMillis(clock.getTimestampMillis());
       for (RangeSpan span : request.getSpansList()) {
         Range range = ranges.find(span.getRangeId());
         sampledRanges.add(range != null && servesChanges(range) ? range : null);

@@ -8,6 +8,7 @@ import io.rowshard.client.Admin;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.ExpiryPolicy;
 import io.rowshard.client.StartPosition;
+import io.rowshard.client.internal.stream.FetchedBatch;
 import io.rowshard.node.http.StatusReport;
 import io.rowshard.protocol.proto.ChangeCursorRecord;
 import io.rowshard.protocol.proto.ChangeSpan;
@@ -83,6 +84,34 @@ class ChangeCursorScenarioTest {
             .streams()
             .get(0)
             .retentionMillis());
+  }
+
+  /** Slow requests for the other clocks make a starting server's estimate of the time too high. */
+  @Test
+  void watermarkDoesNotExceedTheTimestampOfALaterWrite() {
+    simulation.await(enableStream(Duration.ofHours(1)));
+    ScenarioReader reader = new ScenarioReader(scenario, StartPosition.EARLIEST);
+    Node target = scenario.findOtherServer();
+    for (Node coordinator : scenario.cluster.getCoordinators()) {
+      for (Node server : scenario.cluster.getServers()) {
+        if (!server.equals(target)) {
+          scenario.network.setLinkDelay(
+              coordinator.getMachine(), server.getMachine(), Duration.ofMillis(150));
+        }
+      }
+    }
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+    target.kill();
+    target.start();
+    simulation.runFor(Duration.ofSeconds(10));
+    simulation.await(scenario.startMove(target));
+    scenario.save(createPut("first"));
+    FetchedBatch batch = reader.pollOnce(Duration.ofSeconds(5));
+    scenario.save(createPut("later"));
+
+    assertThat(batch.watermarkMillis())
+        .isPositive()
+        .isLessThanOrEqualTo(scenario.readRow().getTimestamp("value"));
   }
 
   @Test
