@@ -45,3 +45,15 @@ So the second copy stands in the way of the CPU target, and not the reader. One 
 
 `ChangeChecker` runs in half of the simulation's seeds and in the fault suite. Of twelve injected bugs, random seeds catch five, and scenarios the other seven. A tick sent to a closed log,
 which breaks the prototype's model, has no effect here, because such a server can no longer answer a reader.
+
+## What an independent test changed
+
+A separate checker on real processes found no lost, doubled or reordered change under kills, pauses, full restarts, splits, moves and purges. It found these:
+
+- After all directories were restored from a copy, a stored cursor was ahead of the tick, and the reader skipped new writes with a current watermark. A position above the closed one is
+  now a gap. That detection ends once the tick has caught up; a lasting one would need the cursor to carry an identity of the history.
+- After a full restart, watermarks were up to 50 ms ahead of the wall clock, and passed 90 of 122,000 writes. A starting server's estimate of the cluster time is the midpoint of the
+  vote's bounds. The watermark now uses the clock of cell timestamps.
+- With 60 ranges and a retention of 20 s, one of nine readers from `EARLIEST` expired at once, because its first file was the next to be dropped. Files now stay an eighth longer than the
+  retention, at that cost in disk. Starting later within the retention would have cost nothing, but skipped changes that the retention promises.
+- `stream enable` without `--retention` shortened an existing retention to the default.
