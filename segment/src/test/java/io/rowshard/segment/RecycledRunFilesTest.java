@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RetiredFiles;
 import io.rowshard.segment.TestCluster.Server;
@@ -255,6 +256,39 @@ class RecycledRunFilesTest {
     simulation.runFor(ofSeconds(2));
 
     assertThat(listRunNames()).isEmpty();
+  }
+
+  /** The name of the file is that of a run which is newer than the purge. */
+  @Test
+  void purgeWaitsForTheRecycledFileOfADelayedUpload() {
+    start();
+    RunFiles.Writer delayedWriter = files.createWriter(RunFiles.WriteClass.MERGE);
+    holder.service.stopRecycling();
+    FileInfo laterRun = writeBlocks(2);
+    int logId = FileIds.getLogId(laterRun.getFileId());
+    RetiredFiles retiredFiles =
+        RetiredFiles.newBuilder()
+            .setLastLogId(logId)
+            .putRetainedFileIds(logId, laterRun.getFileId())
+            .build();
+    deleteRun(laterRun);
+    simulation.await(delayedWriter.append(Unpooled.wrappedBuffer(new byte[100_000])));
+    assertThat(holder.getCounter("run.recycled")).isOne();
+    List<String> names = listRecycledNames();
+    disk.setInterceptor((operation, name) -> operation == Operation.DELETE);
+
+    holder.service.refuseWrites(retiredFiles);
+    holder.service.stopRecycling();
+    delayedWriter.close();
+    simulation.runFor(ofMillis(100));
+
+    assertThat(listRecycledNames()).hasSize(1).isEqualTo(names);
+    assertThat(simulation.await(holder.service.listUndeletedFiles(retiredFiles)))
+        .containsAll(names);
+    disk.setInterceptor(null);
+    simulation.runFor(ofSeconds(5));
+    assertThat(simulation.await(holder.service.listUndeletedFiles(retiredFiles)))
+        .doesNotContainAnyElementsOf(names);
   }
 
   static LongStream getSeeds() {

@@ -161,6 +161,9 @@ public final class ReplicaInventory {
   /**
    * Lists the retired files in the directory, except the runs in the index. All other deletions are
    * then durable. A log replica may have entered the index after the garbage scan.
+   *
+   * <p>Every recycled file counts, because its name does not identify the run that overwrites it. A
+   * purge stops the recycling before each call, so these files run out.
    */
   public CompletableFuture<List<String>> listUndeletedFiles(RetiredFiles retiredFiles) {
     List<ReplicaName> changingNames = runs.getChangingNames();
@@ -174,7 +177,10 @@ public final class ReplicaInventory {
               return Stream.concat(
                       changingNames.stream(),
                       names.stream().map(ReplicaName::parse).filter(Objects::nonNull))
-                  .filter(name -> FileIds.isRetired(name.fileId(), retiredFiles))
+                  .filter(
+                      name ->
+                          name.kind() == ReplicaName.Kind.RECYCLED
+                              || FileIds.isRetired(name.fileId(), retiredFiles))
                   .toList();
             })
         .thenApply(

@@ -7,14 +7,19 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.Put;
+import io.rowshard.simulator.SimulatedDisk;
+import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Each of three servers keeps the files of a dropped table's runs for reuse. */
 @ParameterizedClass
@@ -68,6 +73,46 @@ final class RecycledRunScenarioTest {
     assertThat(servers).as("the files").noneMatch(RecycledRunScenarioTest::hasRecycledFile);
     assertThat(purge).isCompleted();
     assertThat(scenario.cluster.findSecrets().values()).isEmpty();
+  }
+
+  @Test
+  void purgeNamesAnUnreadableRecycledFileAndEndsAfterItsDeletion() {
+    String fileName = startPurgeWithUnreadableFile(servers.get(0));
+    List<String> reports = new ArrayList<>();
+    CompletableFuture<?> purge =
+        scenario.getAdmin().finishPurge(DROPPED_TABLE, report -> reports.add(report.toString()));
+    simulation.runUntil(() -> reports.stream().anyMatch(report -> report.contains(fileName)));
+
+    servers.get(0).getMachine().getDisk().deleteFile(fileName);
+
+    simulation.await(purge);
+    assertThat(scenario.cluster.findSecrets().values()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A server cannot tell whether an unreadable recycled file holds a replica",
+      withExceptions = MultipleFailuresError.class)
+  void purgeDeletesAnUnreadableRecycledFile() {
+    startPurgeWithUnreadableFile(servers.get(0));
+
+    new OpenBugSteps(scenario)
+        .assertAllSucceedSoftly(
+            List.of(scenario.getAdmin().finishPurge(DROPPED_TABLE, progress -> {})),
+            "not deleted yet, such as .*recycled");
+  }
+
+  /** First restarts {@code server} with one unreadable recycled file, whose name it returns. */
+  private String startPurgeWithUnreadableFile(Node server) {
+    SimulatedDisk disk = server.getMachine().getDisk();
+    server.kill();
+    String fileName =
+        disk.listFiles().stream().filter(ReplicaFiles::isRecycled).findFirst().orElseThrow();
+    disk.setInterceptor((operation, name) -> operation == Operation.READ && name.equals(fileName));
+    server.start();
+    simulation.runUntil(() -> scenario.cluster.isReady(server));
+    simulation.await(scenario.getAdmin().startPurge(DROPPED_TABLE));
+    return fileName;
   }
 
   private static boolean hasRecycledFile(Node server) {
