@@ -5,13 +5,13 @@ import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.createPut;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rowshard.client.Put;
 import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.SimulatedDisk.Operation;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -66,7 +66,7 @@ final class RecycledRunScenarioTest {
   @Test
   void purgeRemovesRecycledFiles() {
     simulation.await(scenario.getAdmin().startPurge(DROPPED_TABLE));
-    CompletableFuture<?> purge = scenario.getAdmin().finishPurge(DROPPED_TABLE, progress -> {});
+    CompletableFuture<?> purge = finishPurge();
     // An unused file would expire after 30 s.
     simulation.tryRunUntil(purge::isDone, Duration.ofSeconds(15));
 
@@ -78,14 +78,12 @@ final class RecycledRunScenarioTest {
   @Test
   void purgeNamesAnUnreadableRecycledFileAndEndsAfterItsDeletion() {
     String fileName = startPurgeWithUnreadableFile(servers.get(0));
-    List<String> reports = new ArrayList<>();
-    CompletableFuture<?> purge =
-        scenario.getAdmin().finishPurge(DROPPED_TABLE, report -> reports.add(report.toString()));
-    simulation.runUntil(() -> reports.stream().anyMatch(report -> report.contains(fileName)));
+    assertThatThrownBy(() -> simulation.await(finishPurge())).hasMessageContaining(fileName);
 
     servers.get(0).getMachine().getDisk().deleteFile(fileName);
+    simulation.runFor(Duration.ofMinutes(1)); // The longest delay before the next read of the file.
 
-    simulation.await(purge);
+    simulation.await(finishPurge());
     assertThat(scenario.cluster.findSecrets().values()).isEmpty();
   }
 
@@ -98,8 +96,12 @@ final class RecycledRunScenarioTest {
 
     new OpenBugSteps(scenario)
         .assertAllSucceedSoftly(
-            List.of(scenario.getAdmin().finishPurge(DROPPED_TABLE, progress -> {})),
+            List.of(finishPurge()),
             "not deleted yet, such as .*recycled");
+  }
+
+  private CompletableFuture<?> finishPurge() {
+    return scenario.getAdmin().finishPurge(DROPPED_TABLE, progress -> {});
   }
 
   /** First restarts {@code server} with one unreadable recycled file, whose name it returns. */
