@@ -23,8 +23,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * One client writes ascending values while another reads them. The disks stall at a random point of
- * a range's transition, and all machines then lose power. The writer does not return, so no retry
+ * Each row has a client that writes ascending values, and another client reads all rows. The disks stall at a random point of
+ * a range's transition, and all machines then lose power. The writers do not return, so no retry
  * restores a value that a read has revealed before its commit.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The power loss interrupts these calls.
@@ -50,7 +50,7 @@ final class ReadDurabilityScenarioTest {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final List<Node> servers;
-  private final ClientCore writer;
+  private final List<ClientCore> writers = new ArrayList<>();
   private final ClientCore reader;
 
   /** For each key, the highest value that a reply to a write or a read has revealed. */
@@ -65,7 +65,9 @@ final class ReadDurabilityScenarioTest {
     simulation = scenario.simulation;
     random = simulation.getRandom();
     servers = scenario.cluster.getServers();
-    writer = scenario.addClient("writer", Scenario.DELIVERY_TIMEOUT);
+    for (int index = 0; index < KEYS.size(); index++) {
+      writers.add(scenario.addClient("writer-" + index, Scenario.DELIVERY_TIMEOUT));
+    }
     reader = scenario.addClient("reader", Scenario.DELIVERY_TIMEOUT);
   }
 
@@ -86,7 +88,9 @@ final class ReadDurabilityScenarioTest {
     }
     runLoad(40);
 
-    requireNonNull(simulation.findMachine("writer")).cutPower();
+    for (int index = 0; index < KEYS.size(); index++) {
+      requireNonNull(simulation.findMachine("writer-" + index)).cutPower();
+    }
     for (Node server : servers) {
       server.getMachine().getDisk().setTearing(false);
       server.getMachine().cutPower();
@@ -144,7 +148,7 @@ final class ReadDurabilityScenarioTest {
 
   private CompletableFuture<?> startWrite(int index) {
     int value = ++lastValue;
-    return writer
+    return writers.get(index)
         .write(new Put(TABLE, KEYS.get(index)).add("value", toBytes(Integer.toString(value))))
         .thenRun(() -> revealedValues[index] = Math.max(revealedValues[index], value));
   }
