@@ -40,6 +40,16 @@ Files that are never renamed would save 0.8 µs, but a start would read a block 
 This needs a rename that is atomic across a power loss, as on ext4 with a journal, XFS and Btrfs. Without a journal, a power loss during the write of the directory can move such a replica to `lost+found`, and
 it is then repaired from the other two.
 
+## Tests on real file systems
+
+Three servers flushed 12 ranges into recycled files, and then all lost power, on loop devices with a volatile write cache. Each replica was verified before the restart, because a repair would hide a loss.
+Twelve cuts each on XFS, Btrfs and ext4 with `fast_commit` undid up to eight renames per server, and lost no replica. Under a steady load on ext4, most cuts undid none: other syncs commit the journal.
+
+On ext4 without a journal, the ninth cut tore a block of the directory. `e2fsck` moved runs to `lost+found`, and a log replica was missing too, so a range waited for the operator. The deployment guide therefore requires a journal.
+
+A purge first waited only for the recycled files with a retired ID in their name. But a delayed upload of purged rows can overwrite the file of a run that is newer than the purge.
+The purge could then end before that file's deletion, so it now waits for all recycled files.
+
 ## Gains, each by itself
 
 µs per row, in one pair of runs for the first line and one for the others together. Those four change different functions, which the profile separates.
