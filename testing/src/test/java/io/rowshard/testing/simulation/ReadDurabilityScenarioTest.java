@@ -23,9 +23,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Each row has a client that writes ascending values, and another client reads all rows. The disks stall at a random point of
- * a range's transition, and all machines then lose power. The writers do not return, so no retry
- * restores a value that a read has revealed before its commit.
+ * Each row has a client that writes ascending values, and another client reads all rows. The disks
+ * stall at a random point of a range's transition, and all machines then lose power. The writers do
+ * not return, so no retry restores a value that a read has revealed before its commit.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The power loss interrupts these calls.
 @ForEachSeed
@@ -148,7 +148,8 @@ final class ReadDurabilityScenarioTest {
 
   private CompletableFuture<?> startWrite(int index) {
     int value = ++lastValue;
-    return writers.get(index)
+    return writers
+        .get(index)
         .write(new Put(TABLE, KEYS.get(index)).add("value", toBytes(Integer.toString(value))))
         .thenRun(() -> revealedValues[index] = Math.max(revealedValues[index], value));
   }

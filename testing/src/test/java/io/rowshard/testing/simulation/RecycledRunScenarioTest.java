@@ -95,9 +95,7 @@ final class RecycledRunScenarioTest {
     startPurgeWithUnreadableFile(servers.get(0));
 
     new OpenBugSteps(scenario)
-        .assertAllSucceedSoftly(
-            List.of(finishPurge()),
-            "not deleted yet, such as .*recycled");
+        .assertAllSucceedSoftly(List.of(finishPurge()), "not deleted yet, such as .*recycled");
   }
 
   private CompletableFuture<?> finishPurge() {
