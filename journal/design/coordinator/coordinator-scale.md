@@ -85,3 +85,32 @@ With 6 model servers, alternating three runs each, 10 to 30 s into the steady ph
 Code that runs a few times a second takes minutes to reach C2, and its compilation was the busiest thread. C1 alone is
 therefore the default. It costs 1.24 cores on the active at 1,000 servers, so such a cluster should set
 `-XX:TieredStopAtLevel=4`.
+
+## The event loop with 12 heartbeats a second
+
+`FleetLoad` ran with day-30 manifests on 32 shared cores at a load average of about 100, once for each column. A longer `silence-timeout`
+(3 s, and 10 s at 1,000 servers) kept starved model servers from being evicted. Shares are async-profiler's samples of the loop's thread.
+
+| | 300 servers, C1, before | After | After, `streams` | 1,000 servers, C2, before | After |
+|---|---|---|---|---|---|
+| The loop, cores | 0.45 | 0.45 | 0.56 | 0.54 | 0.55 |
+| Kept up with the commits | Until the failover | Yes | Yes | No | No |
+| Commits | 42% | 43% | 49% | 27% | 38% |
+| Heartbeats | 26% | 26% | | 33% | 26% |
+| Of the total, counting the live servers | 6.7% | 0 | | 13.1% | 0 |
+| Sorting the clock readings | 3.4% | 1.0% | | 3.5% | 1.1% |
+| Largest snapshot, MB | | 137 | 201 | | |
+| SIGKILL until the successor is active, s | 2.6 | 1.6 | 1.6 | | |
+| Longest commit in that failover, s | Over 4 | 2.2 | 2.3 | | |
+
+We expected the assignment tags and the balancer to grow fastest. Tags took 1.1% at 1,000 servers, because the map seldom changes in the steady phase,
+the balancer 4.6% and the health policy 2.8%. The one quadratic cost was elsewhere: each heartbeat counted all live servers for the mean stored size.
+`Metadata` now keeps that count, a log caches the hash of its assignments until it changes, and a clock vote sorts its readings once.
+At 300 servers the gain is below the noise between single runs, and the failover's difference is not from these changes.
+
+**The target of half a core at 1,000 servers is missed.** Those runs had only 60,000 ranges, and the loop got about 0.55 core from the loaded machine and fell
+behind, so its demand is higher and was not measured. With 200,000 ranges, the table's creation did not finish in 120 s, and 63 evictions were logged for the
+unconfirmed change; model servers do not pass the map to each other. What remains is linear in the number of servers:
+
+- The `send` system call takes 21% of the loop, mostly one for each heartbeat. On loopback it includes the receiver's TCP stack.
+- Decoding file lists takes 22%. A commit passes over its range's old or new list nine times, where two would do.

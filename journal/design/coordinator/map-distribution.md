@@ -54,3 +54,13 @@ that the peer is at least as recent as every earlier page, and was not built.
 The run now ends within 31 GB, where it had exhausted 62.
 
 A server whose peer does not answer within 1 s gets the update from the coordinator.
+
+## A new client's first map
+
+A client's first request named its tables, so the bootstrap servers sent every starting client all routes. With 12,000 ranges on six servers, the only
+bootstrap server sent 82% of 49 MB to 200 clients. The first request now names no table, and a random other server sends the routes: the share is 5% of 50 MB.
+
+- A request cannot limit the size of its answer, so every start costs one more round trip. Up to map version 1,000, which bounds the number of routes, it uses
+  the open connection, so a new small cluster needs no further handshake.
+- A listed server may be unreachable. If the random one fails, is behind, or sends nothing within 400 ms plus the duration of the first request, the
+  bootstrap server sends the routes after all. Trying further random servers would cost that delay for each silent one.

@@ -17,7 +17,7 @@ Consumers need each write once, in the order of its row, across failovers, split
 ## Manifests
 
 With 80 runs, a range's manifest has 2,025 bytes. The most change files, 64, add 991 bytes, or 49%. For 60,000 ranges that is about 150 MB of a coordinator's heap, which the default memory holds
-(`MetadataBudgetTest`, at a hundredth of the size). Where the run budget is below 64, it limits the change files too, down to 16. `FleetLoad` takes the argument `streams`, but has not run with it.
+(`MetadataBudgetTest`, at a hundredth of the size). Where the run budget is below 64, it limits the change files too, down to 16. With the argument `streams`, `FleetLoad` has a snapshot of 201 MB instead of 137, and [the same failover time](../coordinator/coordinator-scale.md).
 
 | Retention, at a flush every 33 s | File limit | Copies of each byte by merges |
 |---|---|---|
