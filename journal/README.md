@@ -143,6 +143,7 @@ Add each new design entry or measurement to the index below.
 - [Verifying two million rows a second](design/testing/benchmark-verification.md)
 - [The history checker and the real-process suite](design/testing/history-checker.md)
 - [Known failures of other systems](design/testing/known-failures.md)
+- [The promises of 0.3.0, checked on real processes](design/testing/promise-check.md)
 - [Tests for open bugs that had none](design/testing/open-bug-tests.md)
 - [Deterministic simulation](design/testing/simulation.md)
 
