@@ -308,3 +308,25 @@ During the growth, six new JVMs start and compile on the servers' cores. The ing
 | Client: a third of HBase's CPU and allocation | CPU 47% (fleet) and 81% (bulk); allocation 15% and 45%; [profile](../design/client/client-threads.md) | Only the fleet's allocation |
 | Cold get p99 under 10 ms; scan of 200 MB/s | 7.8, 8.7 and 12.9 ms; 277-416 MB/s | Gets by the median |
 | Graceful move under 200 ms | At most 161 ms in drains and a decommission; 182-318 ms while six new servers start | Not during growth |
+
+## A new cluster before 0.3.0
+
+The fleet shape at 40,000 rows/s, in three runs that alternated with the earlier commit `07e0e70`. The target was 1.2 times its rows per CPU second.
+
+| Figure | `30c9edcc` | `07e0e70` |
+|---|---|---|
+| Rows per server CPU second | 15,990 (14,747-18,070), or **0.89x** | 17,996 (16,050-18,628) |
+| Write p99, ms | 5.1 (4.2-5.3) | 3.5 (3.4-5.5) |
+| Get p99, ms | 13.1 (11.8-14.3) | 9.7 (9.5-11.8) |
+
+```sh
+benchmark-hbase/compare run --dir /tmp/compare --output results --systems rowshard --server-cpus 0-11 --client-cpus 12-27 \
+  --load 'fleet=--ramp 10 --warm-up 60 --duration 30 --verify sampled --verify-delay 1'
+```
+
+The same load shows what the fixes of 0.2.0 cost, in three alternating runs on 32 shared cores. Other tenants delayed all but the first pair, in which the cost is 10%.
+
+| Figure, by run | `403d07d1` | `a0193c9c` |
+|---|---|---|
+| Rows per server CPU second | 16,593; 13,670; 14,864 | 18,491; 13,428; 15,397 |
+| Write p99, ms | 4.9; 8.5; 5.0 | 3.8; 13; 4.8 |

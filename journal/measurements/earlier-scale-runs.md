@@ -112,3 +112,21 @@ range during its watch. No check was incomplete.
 | Disk | 0.6 KB for each retained 1 KB row with [erasure coding](../../docs/internals/storage.md), and 1 KB without, plus 1.5 GiB of log per server | Values that compress 2.7x |
 
 Keep machines below about 70% busy. On 48 saturated machines, one failover delayed writes on every server for a minute.
+
+## Failover of commit adfeb853
+
+Commit `adfeb853`: 30 servers in three racks, 200,000 rows/s, and a time to live of 240 s, which keeps them merging and coding. Cells are the ranges of three runs.
+No healthy server was evicted, and no request failed in the table's faults.
+
+| Longest stall, s | Its puts | Its counters and reads | Other ranges | Targets |
+|---|---|---|---|---|
+| No fault | 0.1-0.4 | 0.1-0.3 | 0.4-0.6 | |
+| SIGKILL | **1.0-1.5** | **2.0-2.9** | **0.6-1.2** | 0.5; 1.5; 0.25 |
+| Pause | **1.1-1.7** | **2.0-2.2** | **0.7-1.6** | 1; 2; 0.25 |
+| Disk at 30 IOPS | 0.2-0.5 | 0.2-0.3 | **0.4-3.9** | 2; 3; 0.25 |
+| Packets 700 ms late | 1.0-**2.7** | 1.4-**3.2** | **0.3-1.0** | 2; 3; 0.25 |
+| A rack is cut off, with the active coordinator | **6-10** | **12-15** | **6-8** | 4; 8; 1 |
+
+- Without a fault, the write p99 was **119-213 ms** (target 50). Commit `0793b80` had 39-66 ms on the same machines, but [failed writes](fault-schedule.md#three-runs-beside-0793b80) after a rack's loss.
+- When all nodes lost power and started 5 s later, **2, 71 and 6,785** of 10.6 million writes failed (target 0), as did 190-575 reads. The p99 fell below 500 ms **34 to 49 s or more** after the start.
+- A client made 0.4-**2.1** location requests for one server's fault (target 2), 3.6-5.0 for the rack (5), and **15-16** for the restart (10).

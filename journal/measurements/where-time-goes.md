@@ -60,3 +60,52 @@ The 30-server run used six generators of 8 cores. Its hosts withheld up to 38% f
 Do the new recovery, the shedding from slow servers and the shorter silence timeout hold on machines whose hosts withhold CPU, or do they evict running servers? Pauses on one machine do not reproduce those hosts. Thirty servers answer that.
 
 After those changes, the full size must run again. Does shedding cut the tail when a fifth of the fleet is slow, or does it only add moves? Can the coordinator take 2,400 heartbeats a second? Thirty servers show neither.
+
+## Commit a1b8e942 on 300 servers
+
+The same load and faults, with shedding, followers from the faster half, and ranges that open before their flush. It saved 370 million rows with no wrong answer, but **5,072 writes failed** during the rack's loss.
+The runs are not a controlled pair. These hosts withheld less CPU (3.5% from the median server and 19% at 90%, against 7% and 28%), and these machines used CUBIC instead of BBR.
+
+| Phase | Limit | Half | 90% | Last | Where the time went, up to 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| One write, by request | 7 ms | 20 ms | 38 ms | p99 98 ms; slowest 0.66 s | The mean inside the median server is 13 ms | Starved machines, while they shed load |
+| One write of the load: each generator's median p99, beyond the linger | 0 | 86 ms | 148 ms | 1,180 ms | | Starved generators. They set the whole load's median p99, **508 ms** |
+| Server CPU for a row | 40 µs | 61 µs | 73 µs | 89 µs | Of the median VM's 3 cores: 0.29 computing, 0.14 in system calls, **1.09 sending** in the VM's network, 0.11 idle with disk I/O pending, 0.10 withheld, 1.19 idle | Not separated |
+| One server's pause: from the eviction to the last open (32 owners) | 0.1 s | 0.61 s | 0.69 s | 0.89 s | **Waiting for the log's holders 527 ms**, beside a fence of 63; tail 18, replay 16 | The longest log read took 644 ms |
+| One server's power cut: the same | 0.1 s | 0.52 s | 0.69 s | 0.76 s | | |
+| The same: each generator's longest stall of its puts | 0.3 s | 1.13 s | 1.31 s | 8.2 s | Detection, then the fence, then the clients' map | Probably a starved generator |
+| A rack of 100 is cut off: from the first to the last eviction | The partition's spread | 0.6 s | 1.5 s | 1.5 s | | |
+| The same: from the first eviction to the last open (152 owners) | 5 s | 8.1 s | 12.6 s | 13.9 s | **Log reads 3.9 s**, fences 0.7, tails 0.7, opening 0.6, replay 0.3. The survivors were busy: 1.12 cores in Java, 0.32 of them compiling, and 1.12 in the network. Their event loops ran 39% of the time, and waited for a core 46% | The longest log read took 10 s |
+| The same: each generator's longest stall | 5 s | 19.8 s | 22.7 s | 31 s | The partition took 5.5 s to apply. After the recovery came two more evictions of survivors, whose log reads took up to 15 s | Two generators had no idle CPU, and retransmitted 4 to 6% of their segments. They failed all 5,072 writes |
+
+| CPU that the host withheld | Servers | Probe p99, ms | Before |
+|---|---|---|---|
+| Under 5% | 181 | 57 | 132 |
+| 5 to 15% | 74 | 93 | 161 |
+| 15 to 30% | 24 | 194 | 308 |
+| 30 to 45% | 8 | 493 | 592 |
+
+- **Servers on equally starved hosts are faster than before**, and the median generator's slowest write without a fault fell from 8.4 to 1.1 s. That second is about the stall of an eviction: running servers were evicted 12 times.
+- **The load's p99 now measures the generators.** Fourteen of 150 had a median p99 above 150 ms, against all 150 before. Judging the target of 150 ms needs generators with more spare CPU.
+- **A rack's loss did not get shorter for clients:** 19.8 s for the median generator, against 20.5 s. The evictions are prompt now, so all log reads compete at once, on machines without spare CPU.
+- **The coordinator's event loop rose from 0.48 to 0.70 cores.**
+
+### Thirty servers
+
+Two runs had a time to live of 240 s and 20 generators of 3 cores. The hosts withheld 8% from the median server, and up to 54 and 44% from a generator. Cells are the longest stalls in seconds, for puts, for counters and reads, and for other ranges. Parentheses have those of the ten least starved generators.
+
+| Fault | 3e37ccf2 | c1ba1e21 | Target |
+|---|---|---|---|
+| One power cut | 1.9; 1.7; 1.4 (0.9; 1.4; 1.0) | 2.2; 2.2; 1.8 (0.85; 1.01; 0.49) | 0.5; 1; 0.4 |
+| One pause | 7.1; 10.1; 2.1 | Not comparable: the server had shed all but 9 ranges | 0.5; 1; 0.4 |
+| A rack is cut off | 2.9; 9.0; 1.8 | 2.7; 7.4; 2.8 (2.6; 6.7; 2.6) | 2; 4; 1 |
+| Power cut on all | 27,073 failed writes | 8 failed writes; the p99 was still above 500 ms after 35 s | None; 20 s |
+
+The first run found that an earlier eviction lengthened the next server's silence timeout to 6 s, and that five running servers were evicted in 100 s. Both were corrected before the second, which evicted one.
+Running the optimizing compiler at the lowest priority on half of the servers moved their median last open after the restart from 11 to 9 s. That is within the noise, so we dropped the idea.
+
+## What stands in the way
+
+1. **The read of a closed log** is 0.5 s of one server's recovery of 0.6 s, and half of a rack's. It is nearly equal on all new owners, which wait for the same holders' scans.
+2. **Survivors of a rack have no spare CPU on these VMs**, where the network takes as much as Java, and the compiler a quarter of Java's share.
+3. **CPU for a row has not changed at this shape:** 61 µs in both runs. The profile is [flat](../design/runtime/foreground-cpu.md).
