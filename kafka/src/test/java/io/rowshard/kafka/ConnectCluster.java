@@ -44,8 +44,7 @@ final class ConnectCluster implements AutoCloseable {
   private final Path pluginDirectory;
   private final List<String> javaOptions;
   private final Map<String, Process> processes = new HashMap<>();
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http = createHttpClient();
   private final Admin admin;
 
   /** Creates the cluster for the plugin in {@code pluginDirectory}, without starting anything. */
@@ -156,13 +155,19 @@ final class ConnectCluster implements AutoCloseable {
 
   HttpResponse<String> callWorker(int index, String method, String path, Map<String, String> body)
       throws IOException, InterruptedException {
-    return http.send(
+    // The worker may have closed a pooled connection, and HttpClient then repeats only a GET.
+    HttpClient client = method.equals("GET") ? http : createHttpClient();
+    return client.send(
         HttpRequest.newBuilder(URI.create("http://" + getWorkerAddress(index) + path))
             .timeout(TIMEOUT)
             .header("Content-Type", "application/json")
             .method(method, HttpRequest.BodyPublishers.ofString(JSON.writeValueAsString(body)))
             .build(),
         HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static HttpClient createHttpClient() {
+    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   }
 
   /** Sends a request to worker 0 that must succeed. Status 409 means that a rebalance is due. */
