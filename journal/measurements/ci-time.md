@@ -46,3 +46,8 @@ Commit `1a56ca9f` took 25 minutes on five of 32 cores, because Maven starts a mo
 The first whole run shared the machine with other builds, at load averages of 100 to 200. Its jobs of real processes ended after 16 minutes, and it exposed [a bug of the proxy](../bugs/security/proxy-forwards-unidentified-callers.md).
 
 The jobs need about 200 CPU minutes in all, by the sum of these runs. Two cores would thus take 100 minutes, unless their JVMs need less CPU time than those of a saturated machine. That was not measured.
+
+## With streams, the gateway and Kafka
+
+Commit 72060568 took 772 s for 69 jobs. Commit b4554c93 took 926 s for 75, beside other work, of which `simulation` took 861. Six of its known seeds were stale, because one more map request at a client's start had shifted every seed.
+With most seeds stale, we stopped that job after 29 minutes on a saturated machine, so refresh the seeds after every change of the product's timing.
