@@ -33,6 +33,8 @@ public enum Feature {
   SNAPSHOT_VERSIONS(ClusterVersion.V2),
   /** A range opens before the flush of its replay, and its manifest names the replayed log. */
   OPEN_BEFORE_FLUSH(ClusterVersion.V2),
+  /** Owners move files to the holders that the coordinator chooses. */
+  FILE_MOVES(ClusterVersion.V2),
   /** Settings in the metadata override those of the nodes. */
   CLUSTER_SETTINGS(ClusterVersion.V2),
   /** Redo records have positions, and manifests list change files. */

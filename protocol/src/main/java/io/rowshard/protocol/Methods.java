@@ -25,6 +25,7 @@ import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.FetchMapRequest;
 import io.rowshard.protocol.proto.FetchMapResponse;
 import io.rowshard.protocol.proto.FileIdList;
+import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.FlushRangesRequest;
 import io.rowshard.protocol.proto.FlushRangesResponse;
 import io.rowshard.protocol.proto.GetBatchRequest;
@@ -35,6 +36,7 @@ import io.rowshard.protocol.proto.GetMetricsResponse;
 import io.rowshard.protocol.proto.GetRequest;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
+import io.rowshard.protocol.proto.MoveFileRequest;
 import io.rowshard.protocol.proto.PingResponse;
 import io.rowshard.protocol.proto.ProbeRequest;
 import io.rowshard.protocol.proto.ProbeResponse;
@@ -288,6 +290,14 @@ public final class Methods {
           Role.NODE,
           Codec.of(SweepRequest.parser()),
           Codec.of(SweepResponse.parser()));
+
+  public static final Method<MoveFileRequest, FileInfo> MOVE_FILE =
+      new Method<>(
+          45,
+          "MoveFile",
+          Role.NODE,
+          Codec.of(MoveFileRequest.parser()),
+          Codec.of(FileInfo.parser()));
 
   public static final Method<FetchMapRequest, FetchMapResponse> FETCH_MAP =
       new Method<>(

@@ -2,6 +2,7 @@ package io.rowshard.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.FileInfo;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +116,18 @@ public interface RunFiles {
    * it is replicated, or no server may take its shards.
    */
   @Nullable ShardRepair createShardRepair(FileInfo file);
+
+  /**
+   * Returns whether {@code file} is intact, and {@code serverIds} may replace its holders: the new
+   * ones are healthy and have space, and the file keeps its machines and racks.
+   */
+  boolean canMove(FileInfo file, List<Integer> serverIds);
+
+  /** Returns the writer of a replicated file's copy, for which {@link #canMove} holds. */
+  Writer createMoveWriter(List<Integer> serverIds);
+
+  /** Returns the move of those shards whose holders differ, for which {@link #canMove} holds. */
+  ShardRepair createShardMove(FileInfo file, List<Integer> serverIds);
 
   /**
    * Returns whether {@code file} is replicated, but large enough for shards, which have holders.

@@ -226,6 +226,10 @@ public final class StorageServer {
         (request, responder) ->
             server.dispatchRequest(
                 responder, host -> host.getSweeper().handleRequest(request, responder)));
+    peerRpc.register(
+        Methods.MOVE_FILE,
+        (request, responder) ->
+            server.dispatchRequest(responder, host -> host.moveFile(request, responder)));
     peerRpc.register(Methods.PING, admin::handlePing);
     peerRpc.register(Methods.PROBE, admin::handleProbe);
     peerRpc.register(Methods.READ_CLOCK, admin::handleReadClock);

@@ -208,6 +208,11 @@ public final class FakeStore implements RangeStore {
   }
 
   @Override
+  public CompletableFuture<FileInfo> moveFile(long fileId, List<Integer> serverIds) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void trimInheritedRuns() {
     throw new UnsupportedOperationException();
   }

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -150,9 +151,27 @@ final class ChangeFileCompactor implements CompactionJobSource {
   @Override
   public void startJob(Queue queue, Runnable onEnd) {
     List<ChangeFile> inputs = requireNonNull(dueTask).inputs;
+    WriteClass writeClass = queue == Queue.REPAIR ? WriteClass.REPAIR : WriteClass.MERGE;
+    runJob(changeFiles.concatenateFiles(inputs, writeClass), inputs, onEnd);
+  }
+
+  /** See {@link RangeStore#moveFile}. */
+  CompletableFuture<FileInfo> moveFile(ChangeFile input, List<Integer> serverIds) {
+    RunFiles files = state.runContext.files();
+    FileInfo file = input.file();
+    if (!isScheduled || runningJob != null || isBackingOff(input) || scheduler.isRepairing()) {
+      return FileCopy.refuseMove(file.getFileId(), "other jobs go first");
+    }
+    if (!files.canMove(file, serverIds)) {
+      return FileCopy.refuseMove(file.getFileId(), "serverIds=" + serverIds + " are unsuitable");
+    }
     ChangeFiles.Job job =
-        changeFiles.concatenateFiles(
-            inputs, queue == Queue.REPAIR ? WriteClass.REPAIR : WriteClass.MERGE);
+        changeFiles.moveFile(input, FileCopy.createMove(state.engine, files, file, serverIds));
+    runJob(job, List.of(input), () -> {});
+    return job.getResult().thenApply(ChangeFile::file);
+  }
+
+  private void runJob(ChangeFiles.Job job, List<ChangeFile> inputs, Runnable onEnd) {
     runningJob = job;
     runningInputs = inputs;
     findDueTask();

@@ -131,6 +131,11 @@ final class CompactionScheduler {
     }
   }
 
+  /** Returns whether a repair is running or waits for its turn. */
+  boolean isRepairing() {
+    return runningJobs.contains(Queue.REPAIR) || dueJobs.containsKey(Queue.REPAIR);
+  }
+
   private boolean hasCapacity(Queue queue) {
     return runningJobs.count(queue)
             < (queue == Queue.RECLAMATION ? 1 : config.compactionConcurrency())

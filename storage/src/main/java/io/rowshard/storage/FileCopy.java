@@ -1,16 +1,18 @@
 package io.rowshard.storage;
 
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.segment.RunFiles.WriteClass;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Repairs a run by copying its bytes. Unlike the output of a compaction, the copy can replace the
- * run in every range that shares it.
+ * Repairs or moves a run by copying its bytes. Unlike the output of a compaction, the copy can
+ * replace the run in every range that shares it.
  */
 final class FileCopy implements RunFiles.ShardRepair {
   private final EngineContext engine;
@@ -22,11 +24,39 @@ final class FileCopy implements RunFiles.ShardRepair {
   private boolean isClosed;
 
   FileCopy(EngineContext engine, RunFiles files, FileInfo source, WriteClass writeClass) {
+    this(
+        engine,
+        files,
+        source,
+        writeClass == WriteClass.REPAIR ? Priority.REPAIR : Priority.BACKGROUND,
+        files.createWriter(writeClass));
+  }
+
+  private FileCopy(
+      EngineContext engine,
+      RunFiles files,
+      FileInfo source,
+      Priority readPriority,
+      RunFiles.Writer writer) {
     this.engine = engine;
     this.files = files;
     this.source = source;
-    readPriority = writeClass == WriteClass.REPAIR ? Priority.REPAIR : Priority.BACKGROUND;
-    writer = files.createWriter(writeClass);
+    this.readPriority = readPriority;
+    this.writer = writer;
+  }
+
+  /** Returns the copy of a file or of some shards, for which {@link RunFiles#canMove} holds. */
+  static RunFiles.ShardRepair createMove(
+      EngineContext engine, RunFiles files, FileInfo source, List<Integer> serverIds) {
+    return Replicas.isCoded(source)
+        ? files.createShardMove(source, serverIds)
+        : new FileCopy(
+            engine, files, source, Priority.BACKGROUND, files.createMoveWriter(serverIds));
+  }
+
+  static CompletableFuture<FileInfo> refuseMove(long fileId, String reason) {
+    return CompletableFuture.failedFuture(
+        new IOException("fileId=%d cannot move, because %s".formatted(fileId, reason)));
   }
 
   @Override

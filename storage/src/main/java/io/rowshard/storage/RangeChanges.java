@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import io.rowshard.protocol.cluster.ChangeFile;
 import io.rowshard.protocol.proto.ChangeManifest;
 import io.rowshard.protocol.proto.ChangeStream;
+import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.runtime.EventLoop;
@@ -227,6 +228,15 @@ final class RangeChanges implements ChangeSource {
             .add(output)
             .addAll(files.subList(index + inputs.size(), files.size()))
             .build());
+  }
+
+  /** See {@link RangeStore#moveFile}. */
+  CompletableFuture<FileInfo> moveFile(long fileId, List<Integer> serverIds) {
+    return files.stream()
+        .filter(file -> file.file().getFileId() == fileId)
+        .findFirst()
+        .map(file -> compactor.moveFile(file, serverIds))
+        .orElseGet(() -> FileCopy.refuseMove(fileId, "the range lacks it"));
   }
 
   private void setFiles(List<ChangeFile> newFiles) {

@@ -433,6 +433,45 @@ final class RangeCompactor implements CompactionJobSource {
     runJob(createRepair(run, queue, onEnd), List.of(run), onEnd);
   }
 
+  /** See {@link RangeStore#moveFile}. The coordinator limits the concurrent moves. */
+  CompletableFuture<FileInfo> moveRun(Run run, List<Integer> serverIds) {
+    RunFiles files = state.runContext.files();
+    FileInfo file = run.getInfo().getFile();
+    List<Run> inputs = List.of(run);
+    boolean isTrim = serverIds.isEmpty();
+    if (isClosed || isBusy(run) || scheduler.isRepairing()) {
+      return FileCopy.refuseMove(file.getFileId(), "other jobs go first");
+    }
+    if (lastUnpurgedRun != null || (dueMerge != null && dueMerge.inputs.contains(run))) {
+      return FileCopy.refuseMove(file.getFileId(), "a merge or purge will replace it");
+    }
+    if (isTrim ? state.isInSnapshot || files.isClusterFull() : !files.canMove(file, serverIds)) {
+      return FileCopy.refuseMove(file.getFileId(), "serverIds=" + serverIds + " are unsuitable");
+    }
+    CompletableFuture<FileInfo> result = new CompletableFuture<>();
+    Runnable onEnd =
+        () -> {
+          if (!state.getRuns().contains(run)) {
+            result.complete(FileInfo.getDefaultInstance());
+          } else if (!run.getInfo().getFile().equals(file)) {
+            result.complete(run.getInfo().getFile());
+          } else {
+            result.completeExceptionally(
+                new IOException("the move of fileId=" + file.getFileId() + " failed"));
+          }
+          state.engine.loop().execute(scheduler::startDueJobs);
+        };
+    runJob(
+        isTrim
+            ? new Compaction(
+                inputs, chooseWriteClass(inputs), state.engine.metrics().compaction, onEnd)
+            : new ShardRepairJob(
+                run, FileCopy.createMove(state.engine, files, file, serverIds), onEnd),
+        inputs,
+        onEnd);
+    return result;
+  }
+
   private void runJob(@Nullable Job job, List<Run> inputs, Runnable onEnd) {
     if (job == null) {
       clearDueRepairs(inputs);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layers of one range, from new to old: the active memtable, the frozen ones, and the runs. It
@@ -105,6 +106,13 @@ final class RangeState {
   /** Returns the runs, oldest first. The list never changes. */
   ImmutableList<Run> getRuns() {
     return runs;
+  }
+
+  @Nullable Run findRun(long fileId) {
+    return runs.stream()
+        .filter(run -> run.getInfo().getFile().getFileId() == fileId)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the runs, oldest first, grouped by the flush or merge that wrote them. */

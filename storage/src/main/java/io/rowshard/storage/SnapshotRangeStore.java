@@ -42,6 +42,11 @@ final class SnapshotRangeStore implements RangeStore {
   }
 
   @Override
+  public CompletableFuture<FileInfo> moveFile(long fileId, List<Integer> serverIds) {
+    return repairer.moveFile(fileId, serverIds);
+  }
+
+  @Override
   public void close() {
     repairer.close();
   }

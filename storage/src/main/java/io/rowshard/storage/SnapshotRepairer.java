@@ -162,6 +162,20 @@ final class SnapshotRepairer implements CompactionJobSource {
         });
   }
 
+  /** See {@link RangeStore#moveFile}. */
+  CompletableFuture<FileInfo> moveFile(long fileId, List<Integer> serverIds) {
+    if (isClosed || compactor != null) {
+      return FileCopy.refuseMove(fileId, "other jobs go first");
+    }
+    RangeState state = stateOpener.apply(manifest);
+    Run run = state.findRun(fileId);
+    compactor = new RangeCompactor(state, scheduler, () -> packRuns(state), () -> {});
+    return (run == null
+            ? FileCopy.refuseMove(fileId, "the range lacks it")
+            : compactor.moveRun(run, serverIds))
+        .whenComplete((copy, failure) -> closeRuns(state));
+  }
+
   private void packRuns(RangeState state) {
     RangeManifest previous = manifest;
     manifest =
@@ -175,15 +189,19 @@ final class SnapshotRepairer implements CompactionJobSource {
   }
 
   private void finishJob(RangeState state, FileInfo input) {
-    state.tasks.close();
-    state.getRuns().forEach(Run::evictPartitions);
-    requireNonNull(compactor).close();
-    compactor = null;
     if (Manifests.listRunFiles(manifest).contains(input)) {
       failuresByFileId.put(input.getFileId(), getFailures(input).addFailure(engine));
     } else {
       failuresByFileId.remove(input.getFileId());
     }
+    closeRuns(state);
+  }
+
+  private void closeRuns(RangeState state) {
+    state.tasks.close();
+    state.getRuns().forEach(Run::evictPartitions);
+    requireNonNull(compactor).close();
+    compactor = null;
     if (!isClosed) {
       findDueRepairs();
     }

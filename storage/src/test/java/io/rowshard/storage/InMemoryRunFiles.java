@@ -159,6 +159,21 @@ final class InMemoryRunFiles implements RunFiles {
   }
 
   @Override
+  public boolean canMove(FileInfo file, List<Integer> serverIds) {
+    return !isDamaged(file);
+  }
+
+  @Override
+  public Writer createMoveWriter(List<Integer> serverIds) {
+    return createWriter(WriteClass.MERGE);
+  }
+
+  @Override
+  public ShardRepair createShardMove(FileInfo file, List<Integer> serverIds) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public boolean canCode(FileInfo file) {
     return false;
   }

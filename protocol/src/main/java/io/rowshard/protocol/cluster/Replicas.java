@@ -58,6 +58,37 @@ public final class Replicas {
         .toList();
   }
 
+  /**
+   * Returns the indexes of {@code serverIds} at which a move of {@code file} writes: those of the
+   * shards that change their holder, or those of all replicas.
+   */
+  public static List<Integer> listWrittenIndexes(FileInfo file, List<Integer> serverIds) {
+    return IntStream.range(0, serverIds.size())
+        .filter(index -> !isCoded(file) || file.getServerIds(index) != serverIds.get(index))
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Returns whether {@code serverIds} are on as many machines and racks as {@code file} needs. A
+   * replicated file also loses no rack, and a coded one stays readable without its new shards.
+   */
+  public static boolean isSafeMove(FileInfo file, List<Integer> serverIds, Topology topology) {
+    if (serverIds.size() != file.getServerIdsCount() || serverIds.equals(file.getServerIdsList())) {
+      return false;
+    }
+    if (isCoded(file)) {
+      ShardHolders holders = new ShardHolders(topology);
+      return listWrittenIndexes(file, serverIds).size()
+              <= Limits.SHARD_COUNT - Limits.DATA_SHARD_COUNT
+          && serverIds.stream().allMatch(holders::tryAdd);
+    }
+    return !topology.hasSharedMachine(serverIds)
+        && topology.countRacks(serverIds)
+            >= Math.max(
+                topology.getTargetRackCount(), topology.countRacks(file.getServerIdsList()));
+  }
+
   public static List<Integer> listServerIds(List<SegmentReplica> replicas) {
     return replicas.stream().map(SegmentReplica::getServerId).toList();
   }

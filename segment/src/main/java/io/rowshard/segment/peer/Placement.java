@@ -1,5 +1,6 @@
 package io.rowshard.segment.peer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import io.rowshard.protocol.Limits;
@@ -190,6 +191,16 @@ public final class Placement {
   /** Returns whether a server is slow, was late or failed recently, or its rack is silent. */
   public boolean isSuspect(int serverId) {
     return getPenalty(serverId) >= SUSPECT_PENALTY;
+  }
+
+  /** Returns whether a server is live, accepts new files, and is no suspect. */
+  public boolean isPreferred(int serverId) {
+    return isLive(serverId) && getPenalty(serverId) == 0;
+  }
+
+  /** Returns the current process of a known server. */
+  public SegmentReplica getReplica(int serverId) {
+    return toReplica(requireNonNull(map.getServer(serverId)));
   }
 
   /** Returns whether a call to a server failed recently. */

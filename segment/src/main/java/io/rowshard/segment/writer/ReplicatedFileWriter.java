@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -210,6 +211,35 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
               file,
               holders,
               () -> createRunWriter(WriteClass.REPAIR));
+    }
+
+    @Override
+    public boolean canMove(FileInfo file, List<Integer> serverIds) {
+      return !isDamaged(file)
+          && Replicas.isSafeMove(file, serverIds, writer.placement().getTopology())
+          && Replicas.listWrittenIndexes(file, serverIds).stream()
+              .allMatch(index -> writer.placement().isPreferred(serverIds.get(index)));
+    }
+
+    @Override
+    public RunFiles.Writer createMoveWriter(List<Integer> serverIds) {
+      RunWriter runWriter = createRunWriter(WriteClass.MERGE);
+      runWriter.setHolders(serverIds.stream().map(writer.placement()::getReplica).toList());
+      return runWriter;
+    }
+
+    @Override
+    public ShardRepair createShardMove(FileInfo file, List<Integer> serverIds) {
+      SortedMap<Integer, SegmentReplica> holders = new TreeMap<>();
+      Replicas.listWrittenIndexes(file, serverIds)
+          .forEach(
+              index -> holders.put(index, writer.placement().getReplica(serverIds.get(index))));
+      return new ShardRepairer(
+          context,
+          runReader.getShardReader(),
+          file,
+          holders,
+          () -> createRunWriter(WriteClass.MERGE));
     }
 
     @Override

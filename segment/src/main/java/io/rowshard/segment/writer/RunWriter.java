@@ -101,9 +101,9 @@ final class RunWriter implements RunFiles.Writer {
     return result;
   }
 
-  /** Makes the file a shard, whose only replica is on {@code holder}. Call it before any append. */
-  void setHolder(SegmentReplica holder) {
-    replicas = List.of(holder);
+  /** Overrides the placement. A shard has one holder. Call it before any append. */
+  void setHolders(List<SegmentReplica> holders) {
+    replicas = holders;
   }
 
   boolean hasLostReplica() {

@@ -18,7 +18,7 @@ final class ShardWriters {
     this.holders = holders;
     this.writers = holders.stream().map(unused -> writerFactory.get()).toList();
     for (int index = 0; index < holders.size(); index++) {
-      writers.get(index).setHolder(holders.get(index));
+      writers.get(index).setHolders(List.of(holders.get(index)));
     }
   }
 

@@ -115,17 +115,26 @@ public final class ChangeFiles {
     return job;
   }
 
+  /** Starts {@code move}, which copies the bytes of {@code input}. */
+  public Job moveFile(ChangeFile input, RunFiles.ShardRepair move) {
+    Job job = new Job(move::close);
+    job.continueWith(
+        move.start(),
+        copy ->
+            job.completeJob(
+                new ChangeFile(
+                    copy, input.lastPosition(), input.timeMillis(), input.indexBytes())));
+    return job;
+  }
+
   /** The writing of one file. */
-  public abstract class Job {
-    final BlockIndex index = new BlockIndex();
-    private final RunFiles.Writer writer;
-    private final long timeMillis;
+  public class Job {
+    private final Runnable closer;
     private final CompletableFuture<ChangeFile> result = new CompletableFuture<>();
     private boolean isCancelled;
 
-    Job(long timeMillis, WriteClass writeClass) {
-      this.timeMillis = timeMillis;
-      writer = files.createWriter(writeClass);
+    Job(Runnable closer) {
+      this.closer = closer;
     }
 
     /** Completes after the job's last use of its sources. */
@@ -140,7 +149,7 @@ public final class ChangeFiles {
 
     /** Must follow the result once: see {@link RunFiles.Writer#close}. */
     public void close() {
-      writer.close();
+      closer.run();
     }
 
     <T> void continueWith(CompletableFuture<T> step, Consumer<T> next) {
@@ -156,6 +165,27 @@ public final class ChangeFiles {
           result::completeExceptionally);
     }
 
+    void completeJob(ChangeFile file) {
+      result.complete(file);
+    }
+  }
+
+  /** Writes blocks, followed by their index. */
+  private abstract class BlockJob extends Job {
+    final BlockIndex index = new BlockIndex();
+    private final RunFiles.Writer writer;
+    private final long timeMillis;
+
+    BlockJob(long timeMillis, WriteClass writeClass) {
+      this(timeMillis, files.createWriter(writeClass));
+    }
+
+    private BlockJob(long timeMillis, RunFiles.Writer writer) {
+      super(writer::close);
+      this.timeMillis = timeMillis;
+      this.writer = writer;
+    }
+
     CompletableFuture<Void> appendChunk(ByteBuf chunk) {
       return writer.append(chunk);
     }
@@ -168,13 +198,9 @@ public final class ChangeFiles {
           .thenApply(
               file -> new ChangeFile(file, index.getLastPosition(), timeMillis, section.length));
     }
-
-    void completeJob(ChangeFile file) {
-      result.complete(file);
-    }
   }
 
-  private final class JournalJob extends Job {
+  private final class JournalJob extends BlockJob {
     private final ChangeJournal journal;
     private int nextIndex;
 
@@ -216,7 +242,7 @@ public final class ChangeFiles {
     }
   }
 
-  private final class CopyJob extends Job {
+  private final class CopyJob extends BlockJob {
     private final List<ChangeFile> inputs;
     private final Priority priority;
 
