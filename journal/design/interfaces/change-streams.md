@@ -51,9 +51,22 @@ which breaks the prototype's model, has no effect here, because such a server ca
 A separate checker on real processes found no lost, doubled or reordered change under kills, pauses, full restarts, splits, moves and purges. It found these:
 
 - After all directories were restored from a copy, a stored cursor was ahead of the tick, and the reader skipped new writes with a current watermark. A position above the closed one is
-  now a gap. That detection ends once the tick has caught up; a lasting one would need the cursor to carry an identity of the history.
+  now a gap. That detection ends once the tick has caught up; a lasting one would need the cursor to carry an identity of the history. See the next section.
 - After a full restart, watermarks were up to 50 ms ahead of the wall clock, and passed 90 of 122,000 writes. A starting server's estimate of the cluster time is the midpoint of the
   vote's bounds. The watermark now uses the clock of cell timestamps.
 - With 60 ranges and a retention of 20 s, one of nine readers from `EARLIEST` expired at once, because its first file was the next to be dropped. Files now stay an eighth longer than the
   retention, at that cost in disk. Starting later within the retention would have cost nothing, but skipped changes that the retention promises.
 - `stream enable` without `--retention` shortened an existing retention to the default.
+
+## A cursor names its history
+
+A scenario that restores all directories, and waits a minute, showed the skipped write on three of three seeds. Each span of a cursor now has the random ID of the coordinator's term that issued its tick.
+
+| Option | Assessment |
+|---|---|
+| One term ID for the whole cursor | A server that has not heard of the newest term cannot tell it from a term of a lost future, and would have to wait or guess. |
+| **One ID for each span** | A span's owner has reached its position, and so knows its term. It costs 9 bytes for each span. |
+| A random jump of the tick in each term | It needs no field, but spends the 36 bits and detects a rollback only by chance. |
+| The terms in `TableInfo` | A heartbeat's tick can overtake the map, and each election would change every streamed table. |
+
+One case remains. If running nodes are copied within a tick, a cursor from the rest of that tick has the same term. It skips no later write, but may reflect one that the copy lacks.

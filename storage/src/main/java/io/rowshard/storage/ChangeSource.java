@@ -16,6 +16,9 @@ public interface ChangeSource {
   /** Returns a position that the range's rows reflect now, and that each later change exceeds. */
   long getCurrentPosition();
 
+  /** Returns the term ID of {@link #getCurrentPosition}. */
+  long getCurrentTermId();
+
   /** Returns whether a memtable or a file has a change. */
   boolean hasChanges();
 

@@ -116,6 +116,12 @@ final class RangeChanges implements ChangeSource {
     return state.engine.positions().getLastPosition();
   }
 
+  @Override
+  public long getCurrentTermId() {
+    PositionAllocator positions = state.engine.positions();
+    return positions.getTerms().findTermId(positions.getLastPosition());
+  }
+
   private long getFlushedPosition() {
     return files.isEmpty() ? floorPosition : files.get(files.size() - 1).lastPosition();
   }

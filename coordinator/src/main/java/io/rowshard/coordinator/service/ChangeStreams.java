@@ -27,6 +27,13 @@ public final class ChangeStreams {
     this.loop = loop;
     this.metadata = metadata;
     this.committer = committer;
+    if (metadata.getTick() > 0) {
+      startTickTerm(metadata, loop.getRandom());
+    }
+  }
+
+  private static void startTickTerm(Metadata metadata, RandomGenerator random) {
+    metadata.startTickTerm(random.nextLong() | 1);
   }
 
   /** Returns a tick that every later assignment exceeds, also in a later term, or 0. */
@@ -74,6 +81,9 @@ public final class ChangeStreams {
     } else if (info.hasChangeStream()) {
       info.getChangeStreamBuilder().setRetentionMillis(retentionMillis);
     } else {
+      if (metadata.getTick() == 0) {
+        startTickTerm(metadata, random);
+      }
       info.getChangeStreamBuilder()
           .setStreamId(random.nextLong() | 1)
           .setStartPosition(metadata.advanceTick())

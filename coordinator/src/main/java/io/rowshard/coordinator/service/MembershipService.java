@@ -197,6 +197,7 @@ public final class MembershipService {
     }
     expiryTime.addTimes(response, log);
     response.setTick(changeStreams.getCommittedTick());
+    response.setTickTermId(metadata.getTickTerms().getLastTermId());
     // Only committed transactions add to this list, so the response need not wait.
     server
         .garbageFileIds

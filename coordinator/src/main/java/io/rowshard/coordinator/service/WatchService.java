@@ -148,13 +148,17 @@ public final class WatchService {
       long tag = AssignmentLists.computeTag(metadata, log);
       if (tag != request.getAssignmentTag()) {
         response.setAssignments(AssignmentLists.buildList(metadata, log, tag));
-      } else if (isMapCurrent && !expired && !request.getPendingMap()) {
+      } else if (isMapCurrent && !expired && !request.getPendingMap() && hasTickTerms(request)) {
         return true;
       }
     }
     watches.remove(log);
     sendResponse(watch, response, page);
     return true;
+  }
+
+  private boolean hasTickTerms(WatchRequest request) {
+    return request.getTickTermId() == metadata.getTickTerms().getLastTermId();
   }
 
   private void respondClosed(Watch watch) {
@@ -168,6 +172,9 @@ public final class WatchService {
     response.putAllSettings(metadata.getSettings().getTexts());
     response.setClusterVersion(metadata.getClusterVersion().getNumber());
     response.setTick(response.getLogClosed() ? 0 : metadata.getTick());
+    if (!hasTickTerms(watch.request())) {
+      response.addAllTickTerms(metadata.getTickTerms().terms());
+    }
     // An unknown field is written verbatim, so the page is copied and not encoded again.
     response.setUnknownFields(
         UnknownFieldSet.newBuilder()

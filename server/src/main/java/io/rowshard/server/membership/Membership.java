@@ -187,7 +187,7 @@ public final class Membership {
         return;
       }
       context.segments().renewLease(context.loop().getMonotonicNanos() - roundTripNanos);
-      context.engine().getPositions().advanceTick(response.getTick());
+      context.engine().getPositions().advanceTick(response.getTick(), response.getTickTermId());
       if (currentHost != null) {
         currentHost.getHeartbeater().handleResponse(response, roundTripNanos);
       }
@@ -204,6 +204,7 @@ public final class Membership {
               .setPendingMap(mapReceiver.hasPendingPages())
               .setAcceptsReferral(mapReceiver.acceptsReferral())
               .setAssignmentTag(assignmentTag)
+              .setTickTermId(context.engine().getPositions().getTerms().getLastTermId())
               .setWaitMillis(host == null ? JOIN_WAIT_MILLIS : WATCH_WAIT_MILLIS);
       long waitNanos = MILLISECONDS.toNanos(request.getWaitMillis());
       context
@@ -232,7 +233,7 @@ public final class Membership {
       }
       context.clusterSettings().set(new ClusterSettings(response.getSettingsMap()));
       // The tick precedes the streams and the assignments whose positions it must exceed.
-      context.engine().getPositions().advanceTick(response.getTick());
+      context.engine().getPositions().advanceTick(response.getTick(), response.getTickTermsList());
       mapReceiver.addCoordinatorPage(response.getMap());
       if (response.getLogClosed()) {
         handleLogClosed();

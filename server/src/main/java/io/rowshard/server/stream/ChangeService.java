@@ -18,6 +18,7 @@ import io.rowshard.protocol.proto.ReadChangesResponse;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.protocol.stream.TickTerms;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.server.ServerContext;
@@ -251,20 +252,9 @@ public final class ChangeService {
                 ? describeUnavailability(range.getId())
                 : createPage(range, position));
       }
-      if (span.getPosition() < floorPosition) {
-        return completedFuture(
-            createFailure(
-                Status.EXPIRED,
-                "position=%d is below floor_position=%d of %s; the changes were dropped after their retention, by a purge, or for full or lost disks"
-                    .formatted(span.getPosition(), floorPosition, range)));
-      }
-      // No owner of the range has served a position above that of its current one.
-      if (span.getPosition() > closedPosition) {
-        return completedFuture(
-            createFailure(
-                Status.EXPIRED,
-                "position=%d is above closed_position=%d of %s; the cluster was rolled back to, or started from, an older copy of its disks"
-                    .formatted(span.getPosition(), closedPosition, range)));
+      ChangePage.Builder gap = findGap(range, span, floorPosition);
+      if (gap != null) {
+        return completedFuture(gap);
       }
       if (span.getPosition() < lossPosition
           && !request.getAcknowledgedLossPositionsList().contains(lossPosition)) {
@@ -286,12 +276,36 @@ public final class ChangeService {
               });
     }
 
+    private ChangePage.@Nullable Builder findGap(Range range, ChangeSpan span, long floorPosition) {
+      long position = span.getPosition();
+      long termId = positions.getTerms().findTermId(position);
+      // No owner of the range has served a position above that of its current one.
+      if (position > closedPosition || (termId != span.getTermId() && termId != 0)) {
+        return createFailure(
+            Status.DIVERGED,
+            "position=%d with term_id=%016x is not in the history of %s; the cluster was rolled back to, or started from, an older copy of its disks"
+                .formatted(position, span.getTermId(), range));
+      }
+      if (position < floorPosition) {
+        return createFailure(
+            Status.EXPIRED,
+            "position=%d is below floor_position=%d of %s; the changes were dropped after their retention, by a purge, or for full or lost disks"
+                .formatted(position, floorPosition, range));
+      }
+      return termId == span.getTermId()
+          ? null
+          : createFailure(
+              Status.EXPIRED,
+              "position=%d precedes the last %d terms of the active coordinator"
+                  .formatted(position, TickTerms.MAX_TERM_COUNT));
+    }
+
     private void recordLag(Range range, long timestampMillis) {
       long lagMillis = timestampMillis == 0 ? 0 : response.getWatermarkMillis() - timestampMillis;
       range.getLoad().recordReaderLag(lagMillis);
     }
 
-    private static ChangePage.Builder createPage(Range range, long position) {
+    private ChangePage.Builder createPage(Range range, long position) {
       long lastEventPosition =
           servesChanges(range)
               ? Math.max(
@@ -300,6 +314,7 @@ public final class ChangeService {
               : position;
       return ChangePage.newBuilder()
           .setPosition(position)
+          .setTermId(positions.getTerms().findTermId(position))
           .setMinPosition(Math.min(position, lastEventPosition));
     }
 

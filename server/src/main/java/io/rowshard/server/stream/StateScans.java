@@ -7,6 +7,7 @@ import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.server.range.Range;
+import io.rowshard.storage.ChangeSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -23,8 +24,10 @@ public final class StateScans {
     if (request.getStreamId() == 0) {
       return scanner.get();
     }
-    long position = requireNonNull(range.getStore().getChanges()).getCurrentPosition();
-    return scanner.get().thenApply(page -> page.writeLong(position));
+    ChangeSource changes = requireNonNull(range.getStore().getChanges());
+    long position = changes.getCurrentPosition();
+    long termId = changes.getCurrentTermId();
+    return scanner.get().thenApply(page -> page.writeLong(position).writeLong(termId));
   }
 
   /** Returns whether {@code request} may run. Otherwise this has failed it. */

@@ -260,6 +260,27 @@ final class SimulatedCluster {
     getNodes().forEach(Node::start);
   }
 
+  /** Copies the directories of all nodes now, and returns the action that restarts from them. */
+  Runnable prepareRollback() {
+    Map<Node, SimulatedDisk.Snapshot> directories =
+        Maps.toMap(getNodes(), node -> node.getMachine().getDisk().createSnapshot());
+    Runnable storeRollback =
+        store.prepareRollback(
+            entries -> {
+              metadata = new CommittedMetadata();
+              metadata.applyCommit(entries);
+            });
+    return () -> {
+      directories.forEach(
+          (node, content) -> {
+            node.getMachine().cutPower();
+            node.getMachine().getDisk().restore(content);
+          });
+      storeRollback.run();
+      getNodes().forEach(Node::start);
+    };
+  }
+
   @Nullable Node findActiveCoordinator() {
     SimulatedMachine leader = store.findLeader();
     return leader == null ? null : findNode(leader.getHost());

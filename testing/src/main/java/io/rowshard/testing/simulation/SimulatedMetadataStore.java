@@ -2,6 +2,7 @@ package io.rowshard.testing.simulation;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.MetadataStore;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -80,6 +82,23 @@ final class SimulatedMetadataStore {
     entries.clear();
     latestTerm = null;
     version = 0;
+  }
+
+  /**
+   * Copies the entries now, and returns the action that restores them. It passes them to {@code
+   * onRestore}. No coordinator may be running then.
+   */
+  Runnable prepareRollback(Consumer<List<Write>> onRestore) {
+    List<Write> copy =
+        new TreeMap<>(entries)
+            .entrySet().stream().map(entry -> new Write(entry.getKey(), entry.getValue())).toList();
+    long copiedVersion = version;
+    return () -> {
+      erase();
+      version = copiedVersion;
+      copy.forEach(write -> entries.put(write.key(), requireNonNull(write.value())));
+      onRestore.accept(copy);
+    };
   }
 
   /** Returns the machine of the latest term, unless that has ended. */

@@ -51,6 +51,62 @@ class ChangeCursorScenarioTest {
   }
 
   @Test
+  void cursorOfALostFutureStaysAGapAfterTheTickHasPassedIt() {
+    simulation.await(enableStream(Duration.ofHours(1)));
+    ScenarioReader survivor = new ScenarioReader(scenario, StartPosition.LATEST);
+    ScenarioReader sameTerm = new ScenarioReader(scenario, StartPosition.LATEST);
+    scenario.save(createPut("kept"));
+    survivor.catchUp();
+    simulation.runFor(Duration.ofSeconds(3));
+    Runnable rollback = scenario.cluster.prepareRollback();
+    simulation.runFor(Duration.ofSeconds(10));
+    scenario.save(createPut("lost"));
+    sameTerm.catchUp();
+    replaceActiveCoordinator();
+    ScenarioReader laterTerm = new ScenarioReader(scenario, StartPosition.LATEST);
+    ScenarioReader copier = new ScenarioReader(scenario, StartPosition.FULL_COPY);
+    copier.pollOnce(Duration.ofSeconds(5));
+    rollback.run();
+    simulation.await(
+        scenario.addClient("writer", Scenario.DELIVERY_TIMEOUT).write(createPut("rewritten")));
+    simulation.runFor(Duration.ofMinutes(1));
+
+    for (ScenarioReader reader : List.of(sameTerm, laterTerm, copier)) {
+      assertThat(reader.awaitFailure())
+          .hasMessageContaining("rolled back")
+          .extracting("code")
+          .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+      reader.policy = ExpiryPolicy.RESYNC;
+      assertThat(reader.catchUp().foldRows().values()).containsExactly(scenario.readRow());
+    }
+    assertThat(survivor.catchUp().listValues()).containsExactly("kept", "rewritten");
+  }
+
+  @Test
+  void cursorSurvivesTermsThatItsNextServerHasMissed() {
+    simulation.await(enableStream(Duration.ofHours(1)));
+    Node absent = scenario.findOtherServer();
+    absent.kill();
+    replaceActiveCoordinator();
+    ScenarioReader reader = new ScenarioReader(scenario, StartPosition.LATEST);
+    scenario.save(createPut("before"));
+    replaceActiveCoordinator();
+    absent.start();
+    simulation.runUntil(() -> scenario.cluster.isReady(absent));
+    simulation.await(scenario.startMove(absent));
+    scenario.save(createPut("after"));
+
+    assertThat(reader.catchUp().listValues()).containsExactly("before", "after");
+  }
+
+  private void replaceActiveCoordinator() {
+    Node active = scenario.cluster.findActiveCoordinator();
+    active.kill();
+    simulation.runFor(Duration.ofSeconds(5));
+    active.start();
+  }
+
+  @Test
   void earliestCursorOfAStreamThatDropsFilesCanBeRead() {
     simulation.await(enableStream(Duration.ofSeconds(80)));
     List<String> values = new ArrayList<>();

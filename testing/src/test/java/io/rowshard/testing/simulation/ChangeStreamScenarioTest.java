@@ -285,7 +285,10 @@ class ChangeStreamScenarioTest {
     reader.cursor =
         reader.cursor.toBuilder()
             .clearSpans()
-            .addSpans(ChangeSpan.newBuilder().setPosition(position - 1))
+            .addSpans(
+                ChangeSpan.newBuilder()
+                    .setPosition(position - 1)
+                    .setTermId(reader.cursor.getSpans(0).getTermId()))
             .build();
 
     assertThat(reader.catchUp().listValues()).containsExactly("second");

@@ -30,10 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Gets and scan pages. Confined to the event loop. */
 public final class RowReader {
   /** Either whole rows, or the start of one large row. */
-  private record ScanResponse(RowPage page, @Nullable PagedRow incompleteRow, long position) {}
+  private record ScanResponse(
+      RowPage page, @Nullable PagedRow incompleteRow, long position, long termId) {}
 
   /** Rows that hold exactly their changes up to {@code position}. */
-  public record CopiedPage(RowPage rows, long position) {}
+  public record CopiedPage(RowPage rows, long position, long termId) {}
 
   private final ClientContext context;
   private final RangeCaller caller;
@@ -137,7 +138,9 @@ public final class RowReader {
                                 received.incompleteRow != null
                                         && received.incompleteRow.hasRestarted()
                                     ? Optional.empty()
-                                    : Optional.of(new CopiedPage(page, received.position)))));
+                                    : Optional.of(
+                                        new CopiedPage(
+                                            page, received.position, received.termId)))));
   }
 
   private CompletableFuture<ScanResponse> requestPage(
@@ -153,7 +156,7 @@ public final class RowReader {
         deadlineNanos,
         (operation, owner, routes, index) -> {
           if (!Keys.isInRange(scan.startKey(), scan.startKey(), scan.endKey())) {
-            operation.complete(new ScanResponse(new RowPage(List.of(), null), null, 0));
+            operation.complete(new ScanResponse(new RowPage(List.of(), null), null, 0, 0));
             return;
           }
           byte[] rangeBound =
@@ -214,9 +217,12 @@ public final class RowReader {
   private static ScanResponse decodePage(
       PageRequest scan, ByteBuf body, byte[] rangeBound, boolean hasPosition) {
     long position = 0;
+    long termId = 0;
     if (hasPosition) {
-      position = body.getLong(body.writerIndex() - Long.BYTES);
-      body.writerIndex(body.writerIndex() - Long.BYTES);
+      int offset = body.writerIndex() - 2 * Long.BYTES;
+      position = body.getLong(offset);
+      termId = body.getLong(offset + Long.BYTES);
+      body.writerIndex(offset);
     }
     RowPage page = ScannedRows.readPage(body);
     byte[] nextKey = page.nextStartKey() == null ? rangeBound : page.nextStartKey();
@@ -225,7 +231,8 @@ public final class RowReader {
       incompleteRow = new PagedRow(nextKey, scan.selection());
       incompleteRow.addPage(body);
     }
-    return new ScanResponse(createPage(scan, page.rows(), nextKey), incompleteRow, position);
+    return new ScanResponse(
+        createPage(scan, page.rows(), nextKey), incompleteRow, position, termId);
   }
 
   private static RowPage createPage(PageRequest scan, List<Row> rows, byte[] nextKey) {

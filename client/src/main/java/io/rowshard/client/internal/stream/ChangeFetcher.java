@@ -414,6 +414,7 @@ final class ChangeFetcher {
     switch (page.getStatus()) {
       case OK -> {
         span.position = page.getPosition();
+        span.termId = page.getTermId();
         span.minPosition = Math.max(span.minPosition, page.getMinPosition());
         if (page.getComplete()) {
           span.watermarkMillis = Math.max(span.watermarkMillis, watermarkMillis);
@@ -423,7 +424,7 @@ final class ChangeFetcher {
           addPage(changes.size(), target -> ChangeDecoder.decodeChanges(changes, target));
         }
       }
-      case EXPIRED ->
+      case EXPIRED, DIVERGED ->
           handleGap(span, () -> createFailure(ErrorCode.CURSOR_EXPIRED, page.getReason()));
       case DATA_LOST ->
           handleGap(
@@ -458,7 +459,8 @@ final class ChangeFetcher {
     spans.replaceSpan(
         span,
         List.of(
-            new SpanProgress(span.toMessage().toBuilder().setPosition(Cursors.UNCOPIED).build())));
+            new SpanProgress(
+                span.toMessage().toBuilder().setPosition(Cursors.UNCOPIED).clearTermId().build())));
     mayHaveUncopiedSpans = true;
   }
 
@@ -532,7 +534,11 @@ final class ChangeFetcher {
     }
     SpanProgress copied =
         new SpanProgress(
-            span.toMessage().toBuilder().setEndKey(endKey).setPosition(page.position()).build());
+            span.toMessage().toBuilder()
+                .setEndKey(endKey)
+                .setPosition(page.position())
+                .setTermId(page.termId())
+                .build());
     spans.replaceSpan(
         span,
         nextKey == null ? List.of(copied) : List.of(copied, span.copyForKeys(endKey, span.endKey)));

@@ -173,6 +173,7 @@ public final class Cursors {
       for (end = start + 1; end < spans.size(); end++) {
         SpanProgress next = spans.get(end);
         if (!next.startKey.equals(spans.get(end - 1).endKey)
+            || next.termId != spans.get(start).termId
             || next.minPosition > position
             || next.position < minPosition) {
           break;
@@ -184,7 +185,8 @@ public final class Cursors {
           ChangeSpan.newBuilder()
               .setStartKey(spans.get(start).startKey)
               .setEndKey(spans.get(end - 1).endKey)
-              .setPosition(position));
+              .setPosition(position)
+              .setTermId(spans.get(start).termId));
     }
     return cursor.build();
   }

@@ -13,6 +13,9 @@ final class SpanProgress {
 
   long position;
 
+  /** Identifies the history in which the reader received {@link #position}. */
+  long termId;
+
   /** Every position from this one up to {@link #position} describes the same progress. */
   long minPosition;
 
@@ -33,6 +36,7 @@ final class SpanProgress {
     startKey = span.getStartKey();
     endKey = span.getEndKey();
     position = span.getPosition();
+    termId = span.getTermId();
     minPosition = position;
   }
 
@@ -52,6 +56,7 @@ final class SpanProgress {
         .setStartKey(startKey)
         .setEndKey(endKey)
         .setPosition(position)
+        .setTermId(termId)
         .build();
   }
 

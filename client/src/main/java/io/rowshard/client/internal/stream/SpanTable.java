@@ -106,6 +106,7 @@ final class SpanTable {
       if (previous != null
           && previous.rangeId == span.rangeId
           && previous.position == span.position
+          && previous.termId == span.termId
           && !span.isUncopied()
           && previous.endKey.equals(span.startKey)) {
         SpanProgress joined = span.copyForKeys(previous.startKey, span.endKey);

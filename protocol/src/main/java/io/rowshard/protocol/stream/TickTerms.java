@@ -1,0 +1,43 @@
+package io.rowshard.protocol.stream;
+
+import io.rowshard.protocol.proto.TickTerm;
+import java.util.List;
+
+/**
+ * Identifies the history of a position, by the term of the coordinator that issued its tick.
+ *
+ * @param terms oldest first
+ */
+public record TickTerms(List<TickTerm> terms) {
+  public static final TickTerms NONE = new TickTerms(List.of());
+
+  /** A cursor expires after this many changes of the active coordinator. */
+  public static final int MAX_TERM_COUNT = 256;
+
+  /** Returns 0 if there is no term. */
+  public long getLastTermId() {
+    return findTermId(Long.MAX_VALUE);
+  }
+
+  /** Returns 0 if {@code position} precedes all terms. */
+  public long findTermId(long position) {
+    int count = countTermsUpTo(position);
+    return count == 0 ? 0 : terms.get(count - 1).getTermId();
+  }
+
+  /** Returns the first position of the term after that of {@code position}, or the maximum. */
+  public long findNextTermStart(long position) {
+    int count = countTermsUpTo(position);
+    return count == terms.size()
+        ? Long.MAX_VALUE
+        : Positions.getTickStart(terms.get(count).getFirstTick());
+  }
+
+  private int countTermsUpTo(long position) {
+    int count = terms.size();
+    while (count > 0 && terms.get(count - 1).getFirstTick() > Positions.getTick(position)) {
+      count--;
+    }
+    return count;
+  }
+}
