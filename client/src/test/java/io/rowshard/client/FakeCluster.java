@@ -115,10 +115,16 @@ final class FakeCluster {
 
   /** Marks a server dead and spreads its ranges over the others, in one update. */
   void failOver(FakeServer dead) {
-    MapUpdate.Builder update = MapUpdate.newBuilder().addServers(describeServer(dead, false));
-    List<FakeServer> survivors = servers.stream().filter(server -> server != dead).toList();
+    failOver(List.of(dead));
+  }
+
+  void failOver(List<FakeServer> deadServers) {
+    MapUpdate.Builder update = MapUpdate.newBuilder();
+    deadServers.forEach(dead -> update.addServers(describeServer(dead, false)));
+    List<FakeServer> survivors =
+        servers.stream().filter(server -> !deadServers.contains(server)).toList();
     for (Range range : ranges.values()) {
-      if (range.route.getServerId() == dead.id) {
+      if (deadServers.stream().anyMatch(dead -> dead.id == range.route.getServerId())) {
         update.addRoutes(
             assign(range, survivors.get(update.getRoutesCount() % survivors.size()).id));
       }

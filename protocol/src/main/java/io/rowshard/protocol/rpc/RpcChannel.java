@@ -47,6 +47,7 @@ public final class RpcChannel {
   /** Includes each part of a response that arrives in several. */
   private long responseCount;
 
+  private long partialResponseStartNanos = Long.MAX_VALUE;
   private long keepAliveCount;
   private long lastExtensionNanos;
 
@@ -119,6 +120,11 @@ public final class RpcChannel {
    */
   public long getReceivedFrameCount() {
     return responseCount + keepAliveCount;
+  }
+
+  /** Returns when the incomplete response began to arrive, or {@link Long#MAX_VALUE} if none. */
+  public long getPartialResponseStartNanos() {
+    return partialResponseStartNanos;
   }
 
   /** Asks for a keep-alive, which a server sends however busy it is. Opens no connection. */
@@ -214,6 +220,7 @@ public final class RpcChannel {
       connection = null;
     }
     open = false;
+    partialResponseStartNanos = Long.MAX_VALUE;
     if (timer != null) {
       timer.cancel();
       timer = null;
@@ -298,6 +305,7 @@ public final class RpcChannel {
 
     @Override
     public void onFrame(ByteBuf frame) {
+      partialResponseStartNanos = Long.MAX_VALUE;
       if (Connection.isKeepAlive(frame)) {
         keepAliveCount++;
         return;
@@ -317,6 +325,7 @@ public final class RpcChannel {
 
     @Override
     public void onPartialFrame() {
+      partialResponseStartNanos = Math.min(partialResponseStartNanos, loop.getMonotonicNanos());
       responseCount++;
     }
 

@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when and where to fetch the map, so that the {@link LocationCache} is as fresh as the
- * client's work requires. One request is outstanding at most. Only an incompatible cluster evicts
- * routes, and nothing is fetched while writes and reads succeed.
+ * client's work requires. It waits for one request at most, and also applies the late answers to
+ * those that it has replaced. Only an incompatible cluster evicts routes, and nothing is fetched
+ * while writes and reads succeed.
  */
 public final class Locator {
   private static final long NOT_WATCHING = Long.MIN_VALUE;
@@ -60,6 +61,7 @@ public final class Locator {
   private final ClusterClock clock;
   private final MapWaiters waiters;
   private final BootstrapProber prober;
+  private final ReplacedFetches replacedFetches;
   private final StepTimer timer;
   private final RetrySchedule failureRetries;
 
@@ -89,6 +91,7 @@ public final class Locator {
   private long nextFetchNanos;
   private long minVersion;
   private boolean isClusterDown;
+  private boolean isClosed;
 
   /** The fetches that servers have refused since the last response. */
   private long refusalCount;
@@ -136,6 +139,7 @@ public final class Locator {
     this.clock = clock;
     waiters = new MapWaiters(context, cache, clock);
     prober = new BootstrapProber(context, channels);
+    replacedFetches = new ReplacedFetches(context);
     failureRetries = new RetrySchedule(context, RetrySchedule.OUTAGE_BACKOFF);
     staleRetries = new RetrySchedule(context);
     timer = new StepTimer(context.loop(), this::runStep);
@@ -253,6 +257,11 @@ public final class Locator {
     return isNew && hasAnnouncedChange;
   }
 
+  /** Records how long a server took to reply to a write. */
+  public void recordReplyLatency(long latencyNanos) {
+    replacedFetches.recordReply(latencyNanos);
+  }
+
   /** A poll for any change returns at once, unless its server lacks the announced one. */
   private boolean isPollOverdue(MapFetch poll) {
     return poll.isLongPoll()
@@ -363,6 +372,7 @@ public final class Locator {
   }
 
   public void close() {
+    isClosed = true;
     timer.close();
     prober.stopProbes();
     if (fetch != null) {
@@ -380,15 +390,24 @@ public final class Locator {
         watchMap(nowNanos);
       }
     }
+    if (fetch != null && nowNanos >= fetch.getPageDueNanos()) {
+      String message = Methods.GET_MAP.name() + " to " + fetch.channel.getAddress() + " timed out";
+      handleFailure(fetch, new RpcException(Code.TIMEOUT, message));
+    }
     if (fetch == null && nowNanos >= getFetchDueNanos()) {
-      startFetch();
+      if (replacedFetches.isAnswerExpected(nowNanos)) {
+        nextFetchNanos = nowNanos + context.getHealthCheckIntervalNanos() / 2;
+      } else {
+        startFetch();
+      }
     }
     if (fetch != null && fetch.isLongPoll()) {
       checkLongPoll(fetch, nowNanos);
     } else if (fetch != null && fallbackNanos != Long.MAX_VALUE) {
       checkOptionalSource(fetch, nowNanos);
     }
-    timer.runBy(Math.min(redirectFetchNanos, fetch == null ? getFetchDueNanos() : Long.MAX_VALUE));
+    timer.runBy(
+        Math.min(redirectFetchNanos, fetch == null ? getFetchDueNanos() : fetch.getPageDueNanos()));
   }
 
   /**
@@ -549,7 +568,12 @@ public final class Locator {
   }
 
   private void handleResponse(MapFetch finished, GetMapResponse response) {
-    endFetch(finished);
+    if (finished == fetch) {
+      endFetch(finished);
+    } else if (isClosed
+        || (response.getMap().getVersion() <= cache.getOldestVersion() && waiters.isEmpty())) {
+      return;
+    }
     long nowNanos = context.getNowNanos();
     failureRetries.recordProgress();
     prober.stopProbes();
@@ -565,7 +589,7 @@ public final class Locator {
     boolean isChanged = isCurrent && update.getVersion() > cache.getOldestVersion();
     boolean isFirstMap = cache.getVersion() == 0;
     if (isCurrent) {
-      cache.apply(finished.request.getTableNamesList(), deniedTables, update);
+      cache.apply(listAnsweredTables(finished.request), deniedTables, update);
       hasAnnouncedChange = announcedVersion > cache.getOldestVersion();
       channels.identifyBootstrapServers();
       cache.recordTableAges(response.getAgeNanosByTableIdMap(), nowNanos);
@@ -603,7 +627,17 @@ public final class Locator {
     timer.runBy(getFetchDueNanos());
   }
 
+  /** A delta cannot restore the routes that another answer has removed since the request. */
+  private List<String> listAnsweredTables(GetMapRequest request) {
+    return request.getTableNamesList().stream()
+        .filter(name -> request.getVersion() == 0 || cache.getRoutes(name) != null)
+        .toList();
+  }
+
   private void handleFailure(MapFetch failed, IOException failure) {
+    if (failed != fetch) {
+      return;
+    }
     endFetch(failed);
     long nowNanos = context.getNowNanos();
     lastFailure = String.valueOf(failure.getMessage());
@@ -657,7 +691,7 @@ public final class Locator {
   }
 
   private void endFetch(MapFetch ended) {
-    ended.abandon();
+    replacedFetches.add(ended);
     fetch = null;
     watchStartNanos = NOT_WATCHING;
     needsAnyChange = false;

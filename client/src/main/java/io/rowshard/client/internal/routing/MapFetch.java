@@ -25,7 +25,12 @@ final class MapFetch {
   private final CompletableFuture<GetMapResponse> result = new CompletableFuture<>();
   private long lastFrameNanos;
   private long keepAliveNanos = Long.MAX_VALUE;
-  private boolean isAbandoned;
+  private long pageDueNanos;
+
+  // The incomplete response that isReceiving takes for this fetch's, and its last known progress.
+  private long partialStartNanos = Long.MAX_VALUE;
+  private long partialFrameCount;
+  private long partialProgressNanos;
 
   MapFetch(ClientContext context, RpcChannel channel, GetMapRequest request, long timeoutNanos) {
     this.context = context;
@@ -37,14 +42,38 @@ final class MapFetch {
     startFrameCount = channel.isOpen() ? channel.getReceivedFrameCount() : -1;
   }
 
-  /** Returns all pages, merged. The future never completes after {@link #abandon}. */
+  /** Returns all pages, merged. The future can complete long after {@link #getPageDueNanos}. */
   CompletableFuture<GetMapResponse> start() {
     requestPage(request);
     return result;
   }
 
-  void abandon() {
-    isAbandoned = true;
+  boolean isFinished() {
+    return result.isDone();
+  }
+
+  /** Returns when the requested page is overdue, although its server may still send it. */
+  long getPageDueNanos() {
+    return pageDueNanos;
+  }
+
+  /**
+   * Returns whether a page seems to be arriving. The call of an incomplete response is unknown, so
+   * only the first that this method sees for each page counts.
+   */
+  boolean isReceiving(long nowNanos) {
+    long responseStartNanos = channel.getPartialResponseStartNanos();
+    if (partialStartNanos == Long.MAX_VALUE) {
+      partialStartNanos = responseStartNanos;
+    }
+    if (responseStartNanos == Long.MAX_VALUE || responseStartNanos != partialStartNanos) {
+      return false;
+    }
+    if (channel.getReceivedFrameCount() != partialFrameCount) {
+      partialFrameCount = channel.getReceivedFrameCount();
+      partialProgressNanos = nowNanos;
+    }
+    return nowNanos - partialProgressNanos < context.tuning().unhealthyNanos();
   }
 
   boolean isLongPoll() {
@@ -98,22 +127,22 @@ final class MapFetch {
   private void requestPage(GetMapRequest pageRequest) {
     context.counters().locationRequestCount.incrementAndGet();
     long waitNanos = MILLISECONDS.toNanos(pageRequest.getWaitMillis());
+    pageDueNanos = context.getNowNanos() + waitNanos + timeoutNanos;
+    partialStartNanos = Long.MAX_VALUE;
     context
         .loop()
         .observe(
-            channel.call(Methods.GET_MAP, pageRequest, waitNanos + timeoutNanos),
+            channel.callWhileResponsive(
+                Methods.GET_MAP,
+                pageRequest,
+                waitNanos + timeoutNanos / 2,
+                timeoutNanos / 2,
+                waitNanos + context.deliveryTimeoutNanos()),
             this::handlePage,
-            failure -> {
-              if (!isAbandoned) {
-                result.completeExceptionally(failure);
-              }
-            });
+            result::completeExceptionally);
   }
 
   private void handlePage(GetMapResponse page) {
-    if (isAbandoned) {
-      return;
-    }
     pages.mergeFrom(page);
     if (page.getMap().getComplete()) {
       result.complete(pages.build());

@@ -278,6 +278,7 @@ final class WriteSender {
     call.server.recordReply(reply.windowBytes);
     cluster.channels().recordReply(call.server.health.getChannel());
     monitor.recordMapVersion(call.server.health, reply.mapVersion);
+    cluster.locator().recordReplyLatency(latencyNanos);
     cluster.clock().addSample(reply.clusterTimeMillis, latencyNanos);
     outcomes.applyReply(call, reply, nowNanos);
     acknowledgements.recordReply(call, reply);
