@@ -60,6 +60,9 @@ final class RecordMapper {
     idempotencyKey = parseTemplate(config, SinkConfig.IDEMPOTENCY_KEY);
     eventTime = parseTemplate(config, SinkConfig.EVENT_TIME);
     config.getList(SinkConfig.COLUMNS).forEach(this::parseColumn);
+    if (deletedColumns.contains("")) {
+      throw new ConfigException(SinkConfig.DELETE_COLUMNS, deletedColumns, "a name is empty");
+    }
     checkOperation();
     checkIdempotency();
   }
@@ -205,6 +208,14 @@ final class RecordMapper {
         constantOperation != null || !operation.isConstant(), operation, EXPECTED_OPERATIONS);
     checkSetting(
         isExactlyOnce || !isReadModifyWrite(constantOperation), operation, NEEDS_EXACTLY_ONCE);
+    if (constantOperation == Operation.INCREMENT) {
+      for (Template delta : columns.values()) {
+        checkSetting(
+            !delta.isConstant() || Values.findLong(delta.getText()) != null,
+            delta,
+            "a constant delta must be a 64-bit integer");
+      }
+    }
     if (timestamp != null) {
       checkSetting(!timestamp.isConstant(), timestamp, "expected a placeholder");
       checkSetting(

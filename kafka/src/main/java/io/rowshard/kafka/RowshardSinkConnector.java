@@ -11,6 +11,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
@@ -21,6 +23,7 @@ import org.apache.kafka.connect.sink.SinkConnector;
 /** Writes the records of Kafka topics to Rowshard, by default exactly once. */
 public final class RowshardSinkConnector extends SinkConnector {
   private static final Duration VALIDATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Pattern SETTING_IN_MESSAGE = Pattern.compile(" configuration ([a-z.]+):");
 
   private Map<String, String> properties = Map.of();
 
@@ -36,6 +39,7 @@ public final class RowshardSinkConnector extends SinkConnector {
 
   @Override
   public void start(Map<String, String> properties) {
+    ConverterCheck.checkConverters(properties);
     this.properties = properties;
   }
 
@@ -66,17 +70,18 @@ public final class RowshardSinkConnector extends SinkConnector {
     }
     try {
       checkNames(properties.keySet());
+      ConverterCheck.checkConverters(properties);
       SinkConfig config = new SinkConfig(properties);
       checkCluster(config, new RecordMapper(config).getTable());
     } catch (ConfigException e) {
       // A ConfigException has its setting only in the message.
       String message = String.valueOf(e.getMessage());
+      Matcher matcher = SETTING_IN_MESSAGE.matcher(message);
+      String setting = matcher.find() ? matcher.group(1) : SinkConfig.BOOTSTRAP_SERVERS;
       List<ConfigValue> values = new ArrayList<>(result.configValues());
-      values.stream()
-          .filter(value -> message.contains(" configuration " + value.name() + ":"))
-          .findFirst()
-          .orElse(values.get(0))
-          .addErrorMessage(message);
+      values.removeIf(value -> value.name().equals(setting));
+      values.add(new ConfigValue(setting, properties.get(setting), List.of(), List.of(message)));
+      return new Config(values);
     }
     return result;
   }
@@ -91,10 +96,19 @@ public final class RowshardSinkConnector extends SinkConnector {
     }
   }
 
+  /** Creating a client reads its TLS files, and contacts no server. */
+  private static RowshardClient connectClient(SinkConfig config) {
+    try {
+      return RowshardClient.connect(
+          config.createClientBuilder().deliveryTimeout(VALIDATION_TIMEOUT).build());
+    } catch (RowshardException e) {
+      String setting = SinkConfig.TLS_DIRECTORY;
+      throw new ConfigException(setting, config.getString(setting), e.getMessage());
+    }
+  }
+
   private static void checkCluster(SinkConfig config, Template table) {
-    try (RowshardClient client =
-        RowshardClient.connect(
-            config.createClientBuilder().deliveryTimeout(VALIDATION_TIMEOUT).build())) {
+    try (RowshardClient client = connectClient(config)) {
       if (table.isConstant()) {
         client.admin().listRanges(table.getText());
       } else {

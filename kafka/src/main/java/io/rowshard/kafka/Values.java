@@ -118,7 +118,8 @@ final class Values {
     return "'" + Ascii.truncate(toText(value), MAX_QUOTED_LENGTH, "...") + "'";
   }
 
-  private static @Nullable Long findLong(Object value) {
+  /** Returns null unless {@code value} is an exact 64-bit integer. */
+  static @Nullable Long findLong(Object value) {
     if (value instanceof Long || value instanceof Integer) {
       return ((Number) value).longValue();
     }
@@ -164,6 +165,7 @@ final class Values {
     } else if (value instanceof byte[] || value instanceof ByteBuffer) {
       generator.writeString(Base64.getEncoder().encodeToString(toBytes(value)));
     } else if (value instanceof Boolean
+        || value instanceof BigDecimal
         || (value instanceof Number number && Double.isFinite(number.doubleValue()))) {
       generator.writeRawValue(toText(value));
     } else {

@@ -193,12 +193,15 @@ final class ConnectIT {
     producer.send(new ProducerRecord<>(topic, "a", "{\"cents\":9}")).get();
     producer.send(new ProducerRecord<>(topic, "a", null)).get();
     sendEvent(topic, "a", 6, nowMillis, "10");
+    sendEvent(topic, "a", 7, nowMillis, "18446744073709551621");
+    sendEvent(topic, "a", 8, nowMillis, "1.00000000000000000001");
+    sendEvent(topic, "a", 9, nowMillis, "1,\"cents\":2");
 
-    waitUntil("all offsets are committed", () -> connect.sumCommittedOffsets(topic) == 9);
+    waitUntil("all offsets are committed", () -> connect.sumCommittedOffsets(topic) == 12);
 
     assertThat(getRow(topic, "a").getLong("cents")).isEqualTo(15);
     Map<String, String> errorsByOffset = readDeadLetters("rejected");
-    assertThat(errorsByOffset).containsOnlyKeys("1", "2", "3", "4", "5", "6", "7");
+    assertThat(errorsByOffset).containsOnlyKeys("1", "2", "3", "4", "5", "6", "7", "9", "10", "11");
     assertThat(errorsByOffset.get("1")).contains("the delta of cents is '1.5'");
     assertThat(errorsByOffset.get("2")).contains("KEY_CONFLICT");
     assertThat(errorsByOffset.get("3")).contains("KEY_EXPIRED");
@@ -206,6 +209,9 @@ final class ConnectIT {
     assertThat(errorsByOffset.get("5")).contains("overflow");
     assertThat(errorsByOffset.get("6")).contains("${value.id} is absent");
     assertThat(errorsByOffset.get("7")).contains(SinkConfig.TOMBSTONES);
+    assertThat(errorsByOffset.get("9")).contains("cents is '18446744073709551621'");
+    assertThat(errorsByOffset.get("10")).contains("cents is '1.00000000000000000001'");
+    assertThat(errorsByOffset.get("11")).contains("Duplicate field 'cents'");
   }
 
   @Test
@@ -269,11 +275,7 @@ final class ConnectIT {
         """
         {"schema":{"type":"struct","fields":[{"field":"cents","type":"int32"}]},"payload":{"cents":7}}""";
     createTopicAndTable(topic, 1);
-    createConnector(
-        topic,
-        "rowshard.operation=increment",
-        "value.converter=org.apache.kafka.connect.json.JsonConverter",
-        "value.converter.schemas.enable=true");
+    createConnector(topic, "rowshard.operation=increment", "value.converter.schemas.enable=true");
     producer.send(new ProducerRecord<>(topic, "a", event)).get();
     waitUntil("the offset is committed", () -> connect.sumCommittedOffsets(topic) == 1);
 
@@ -301,7 +303,10 @@ final class ConnectIT {
         "rowshard.rowkey=${key} | rowshard.rowkey is unknown",
         "rowshard.idempotency.key=${value.id} | configuration rowshard.event.time",
         "rowshard.bootstrap.servers=localhost | configuration rowshard.bootstrap.servers",
-        "rowshard.tls.directory=target/absent | cannot load the TLS files"
+        "rowshard.tls.directory=target/absent | rowshard.tls.directory: cannot load the TLS files",
+        "rowshard.delete.columns=a,,b | a name is empty",
+        "value.converter=JsonConverter | truncates large integers",
+        "rowshard.row.key=${header.id} | header.converter: set it on the connector"
       })
   void invalidSettingIsRefusedAtCreation(String setting, String expectedMessage) throws Exception {
     HttpResponse<String> response =

@@ -189,6 +189,8 @@ final class RecordMapperTest {
         "operation=put | columns=${value.a} | expected FIELD or COLUMN=TEMPLATE",
         "operation=put | columns=a,a=1 | listed twice",
         "operation=put | event.time=time | expected a placeholder",
+        "operation=increment | columns=a=x | a constant delta must be",
+        "operation=delete | delete.columns=a,,b | a name is empty",
         "idempotency.key=id | event.time=${value.time} | does not identify an event",
         "idempotency.key=${value.id} | operation=increment | rowshard.event.time",
         "idempotency.key=${value.id} | exactly.once=false | has no effect"

@@ -12,6 +12,9 @@ final class TestSettings {
     Map<String, String> settings = new HashMap<>();
     settings.put("connector.class", RowshardSinkConnector.class.getName());
     settings.put("topics", topic);
+    settings.put("key.converter", "org.apache.kafka.connect.storage.StringConverter");
+    settings.put("value.converter", ExactJsonConverter.class.getName());
+    settings.put("value.converter.schemas.enable", "false");
     settings.put(SinkConfig.BOOTSTRAP_SERVERS, bootstrapServers);
     for (String entry : entries) {
       int separatorIndex = entry.indexOf('=');

@@ -1,0 +1,54 @@
+package io.rowshard.kafka;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.config.ConfigException;
+
+/**
+ * Refuses converters that change a record's values. The sink sees only their result, and cannot
+ * read the worker's default converters, so a connector must name its own.
+ */
+final class ConverterCheck {
+  private static final String STRING_CONVERTER = "org.apache.kafka.connect.storage.StringConverter";
+
+  /** Connect also accepts a class's simple name, with or without its type's suffix. */
+  private static final Set<String> JSON_NAMES =
+      Set.of("org.apache.kafka.connect.json.JsonConverter", "JsonConverter", "Json");
+
+  private static final Set<String> SIMPLE_HEADER_NAMES =
+      Set.of(
+          "org.apache.kafka.connect.storage.SimpleHeaderConverter",
+          "SimpleHeaderConverter",
+          "SimpleHeader",
+          "Simple");
+
+  private ConverterCheck() {}
+
+  /** Throws a {@link ConfigException} that names the first missing or inexact converter. */
+  static void checkConverters(Map<String, String> properties) {
+    String exactConverters =
+        ExactJsonConverter.class.getName() + " for JSON, or " + STRING_CONVERTER + " for text";
+    checkConverter(properties, "key.converter", exactConverters);
+    checkConverter(properties, "value.converter", exactConverters);
+    if (properties.values().stream().anyMatch(text -> String.valueOf(text).contains("${header."))) {
+      checkConverter(properties, "header.converter", STRING_CONVERTER);
+    }
+  }
+
+  private static void checkConverter(
+      Map<String, String> properties, String setting, String advice) {
+    String name = Objects.toString(properties.get(setting), "").strip();
+    String reason;
+    if (name.isEmpty()) {
+      reason = "set it on the connector, because the worker's default may change numbers";
+    } else if (JSON_NAMES.contains(name)) {
+      reason = "it truncates large integers and rounds fractions";
+    } else if (SIMPLE_HEADER_NAMES.contains(name)) {
+      reason = "it reads IDs such as 007 and 7 as one number";
+    } else {
+      return;
+    }
+    throw new ConfigException(setting, name, reason + "; use " + advice);
+  }
+}
