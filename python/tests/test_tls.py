@@ -68,6 +68,10 @@ def test_each_caller_has_its_own_grants(cluster: Cluster, gateway: Gateway, tabl
             ingest.get(table, "row")
         with pytest.raises(rowshard.RowshardError, match="'ingest' has no read grant"):
             list(ingest.scan(table))
+        cluster.run_command("stream", "enable", table)
+        cursor = report.create_change_cursor(table, "FULL_COPY")
+        with pytest.raises(rowshard.RowshardError, match="'ingest' has no read grant"):
+            next(ingest.read_changes(cursor))
         report_writer = report.create_writer()
         report_writer.delete(table, "row")
         assert_denied(report_writer, "'report' has no write grant")

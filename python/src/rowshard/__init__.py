@@ -6,6 +6,7 @@ with rowshard.Client("127.0.0.1:7300") as client, client.create_writer() as writ
     print(client.get("billing", "truck-17"))
 """
 
+from rowshard._changes import CellChange, Change, ChangeBatch
 from rowshard._client import Client
 from rowshard._errors import FlushError, RowshardError, WriteError, WriteStatus
 from rowshard._types import Condition, Range, Row, WriteResult
@@ -13,6 +14,9 @@ from rowshard._write_buffer import PendingWrite
 from rowshard._writer import Writer
 
 __all__ = [
+    "CellChange",
+    "Change",
+    "ChangeBatch",
     "Client",
     "Condition",
     "FlushError",

@@ -9,6 +9,7 @@ from typing import Self, TypeVar
 import grpc
 from google.protobuf.message import Message
 
+from rowshard._changes import Change, ChangeBatch, StartPosition, convert_change
 from rowshard._errors import RowshardError, convert_rpc_error, is_permanent
 from rowshard._gateways import METHOD_PREFIX, Gateway, GatewayList, compute_retry_delay
 from rowshard._types import Data, Range, Row, encode_data
@@ -112,7 +113,13 @@ class Client:
             reverse=reverse,
             row_limit=row_limit,
         )
-        return self._generate_rows(request)
+
+        def convert_responses(encodings: Iterator[bytes]) -> Iterator[Row]:
+            for response in map(gateway_pb2.ScanResponse.FromString, encodings):
+                yield from map(_convert_row, response.rows)
+                _skip_rows(request, response.rows)
+
+        return self._stream_method("Scan", request, convert_responses)
 
     def list_ranges(self, table: str) -> list[Range]:
         """Returns the table's ranges in key order."""
@@ -122,6 +129,43 @@ class Client:
             Range(entry.start_key, entry.end_key, entry.server_address or None)
             for entry in self._call_method("ListRanges", request, parser).ranges
         ]
+
+    def create_change_cursor(self, table: str, start: StartPosition) -> bytes:
+        """Returns a cursor for all keys of a table that has a change stream."""
+        request = gateway_pb2.CreateChangeCursorRequest(table=table, start=start)
+        parser = gateway_pb2.CreateChangeCursorResponse.FromString
+        return self._call_method("CreateChangeCursor", request, parser).cursor
+
+    def repartition_change_cursors(
+        self, cursors: Iterable[bytes], consumer_count: int
+    ) -> list[bytes]:
+        """Joins cursors that share no key, and divides them into at most `consumer_count`."""
+        request = gateway_pb2.RepartitionChangeCursorsRequest(
+            cursors=cursors, consumer_count=consumer_count
+        )
+        parser = gateway_pb2.RepartitionChangeCursorsResponse.FromString
+        return list(self._call_method("RepartitionChangeCursors", request, parser).cursors)
+
+    def read_changes(self, cursor: bytes, *, resync: bool = False) -> Iterator[ChangeBatch]:
+        """Yields each change after `cursor` once, without end, also through a gateway's failure.
+
+        A gap raises a RowshardError, or with `resync` yields a RESET and a copy of its rows.
+        """
+        request = gateway_pb2.ReadChangesRequest(cursor=cursor, resync=resync)
+
+        def convert_responses(encodings: Iterator[bytes]) -> Iterator[ChangeBatch]:
+            changes: list[Change] = []
+            for response in map(gateway_pb2.ReadChangesResponse.FromString, encodings):
+                changes += map(convert_change, response.changes)
+                if response.HasField("batch_end"):
+                    end = response.batch_end
+                    request.cursor = end.cursor
+                    yield ChangeBatch(
+                        changes, end.cursor, end.watermark_millis, end.delay_reason or None
+                    )
+                    changes = []
+
+        return self._stream_method("ReadChanges", request, convert_responses)
 
     def close(self) -> None:
         """Closes the open writers, which raises a FlushError for their failures."""
@@ -154,16 +198,20 @@ class Client:
             except grpc.RpcError as failure:
                 retrier.handle_failure(failure, gateway)
 
-    def _generate_rows(self, request: gateway_pb2.ScanRequest) -> Iterator[Row]:
+    def _stream_method(
+        self,
+        method: str,
+        request: Message,
+        converter: Callable[[Iterator[bytes]], Iterator[_Response]],
+    ) -> Iterator[_Response]:
+        """Repeats a failed call with `request`, which `converter` advances past its results."""
         retrier: _Retrier | None = _Retrier(self._gateways, self._timeout)
         while True:
             gateway = self._get_gateway()
-            call = gateway.channel.unary_stream(METHOD_PREFIX + "Scan")(request.SerializeToString())
+            call = gateway.channel.unary_stream(METHOD_PREFIX + method)(request.SerializeToString())
             try:
-                for encoding in call:
-                    rows = gateway_pb2.ScanResponse.FromString(encoding).rows
-                    yield from map(_convert_row, rows)
-                    _skip_rows(request, rows)
+                for result in converter(call):
+                    yield result
                     retrier = None
                 return
             except grpc.RpcError as failure:

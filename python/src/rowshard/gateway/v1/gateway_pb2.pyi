@@ -235,3 +235,119 @@ class Range(_message.Message):
     end_key: bytes
     server_address: str
     def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., server_address: _Optional[str] = ...) -> None: ...
+
+class CreateChangeCursorRequest(_message.Message):
+    __slots__ = ("table", "start")
+    class Start(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        START_UNSPECIFIED: _ClassVar[CreateChangeCursorRequest.Start]
+        LATEST: _ClassVar[CreateChangeCursorRequest.Start]
+        EARLIEST: _ClassVar[CreateChangeCursorRequest.Start]
+        FULL_COPY: _ClassVar[CreateChangeCursorRequest.Start]
+    START_UNSPECIFIED: CreateChangeCursorRequest.Start
+    LATEST: CreateChangeCursorRequest.Start
+    EARLIEST: CreateChangeCursorRequest.Start
+    FULL_COPY: CreateChangeCursorRequest.Start
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    start: CreateChangeCursorRequest.Start
+    def __init__(self, table: _Optional[str] = ..., start: _Optional[_Union[CreateChangeCursorRequest.Start, str]] = ...) -> None: ...
+
+class CreateChangeCursorResponse(_message.Message):
+    __slots__ = ("cursor",)
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    cursor: bytes
+    def __init__(self, cursor: _Optional[bytes] = ...) -> None: ...
+
+class RepartitionChangeCursorsRequest(_message.Message):
+    __slots__ = ("cursors", "consumer_count")
+    CURSORS_FIELD_NUMBER: _ClassVar[int]
+    CONSUMER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    cursors: _containers.RepeatedScalarFieldContainer[bytes]
+    consumer_count: int
+    def __init__(self, cursors: _Optional[_Iterable[bytes]] = ..., consumer_count: _Optional[int] = ...) -> None: ...
+
+class RepartitionChangeCursorsResponse(_message.Message):
+    __slots__ = ("cursors",)
+    CURSORS_FIELD_NUMBER: _ClassVar[int]
+    cursors: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, cursors: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class ReadChangesRequest(_message.Message):
+    __slots__ = ("cursor", "resync")
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    RESYNC_FIELD_NUMBER: _ClassVar[int]
+    cursor: bytes
+    resync: bool
+    def __init__(self, cursor: _Optional[bytes] = ..., resync: bool = ...) -> None: ...
+
+class ReadChangesResponse(_message.Message):
+    __slots__ = ("changes", "batch_end")
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    BATCH_END_FIELD_NUMBER: _ClassVar[int]
+    changes: _containers.RepeatedCompositeFieldContainer[Change]
+    batch_end: BatchEnd
+    def __init__(self, changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., batch_end: _Optional[_Union[BatchEnd, _Mapping]] = ...) -> None: ...
+
+class BatchEnd(_message.Message):
+    __slots__ = ("cursor", "watermark_millis", "delay_reason")
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    WATERMARK_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    DELAY_REASON_FIELD_NUMBER: _ClassVar[int]
+    cursor: bytes
+    watermark_millis: int
+    delay_reason: str
+    def __init__(self, cursor: _Optional[bytes] = ..., watermark_millis: _Optional[int] = ..., delay_reason: _Optional[str] = ...) -> None: ...
+
+class Change(_message.Message):
+    __slots__ = ("type", "row_key", "end_key", "position", "timestamp_millis", "deletes_row", "cells")
+    class Type(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        TYPE_UNSPECIFIED: _ClassVar[Change.Type]
+        MUTATION: _ClassVar[Change.Type]
+        STATE: _ClassVar[Change.Type]
+        RESET: _ClassVar[Change.Type]
+    TYPE_UNSPECIFIED: Change.Type
+    MUTATION: Change.Type
+    STATE: Change.Type
+    RESET: Change.Type
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    ROW_KEY_FIELD_NUMBER: _ClassVar[int]
+    END_KEY_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    DELETES_ROW_FIELD_NUMBER: _ClassVar[int]
+    CELLS_FIELD_NUMBER: _ClassVar[int]
+    type: Change.Type
+    row_key: bytes
+    end_key: bytes
+    position: int
+    timestamp_millis: int
+    deletes_row: bool
+    cells: _containers.RepeatedCompositeFieldContainer[ChangedCell]
+    def __init__(self, type: _Optional[_Union[Change.Type, str]] = ..., row_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., position: _Optional[int] = ..., timestamp_millis: _Optional[int] = ..., deletes_row: bool = ..., cells: _Optional[_Iterable[_Union[ChangedCell, _Mapping]]] = ...) -> None: ...
+
+class ChangedCell(_message.Message):
+    __slots__ = ("type", "column", "value", "timestamp_millis")
+    class Type(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        TYPE_UNSPECIFIED: _ClassVar[ChangedCell.Type]
+        VALUE: _ClassVar[ChangedCell.Type]
+        TIMESTAMPED_VALUE: _ClassVar[ChangedCell.Type]
+        SUFFIX: _ClassVar[ChangedCell.Type]
+        DELETION: _ClassVar[ChangedCell.Type]
+    TYPE_UNSPECIFIED: ChangedCell.Type
+    VALUE: ChangedCell.Type
+    TIMESTAMPED_VALUE: ChangedCell.Type
+    SUFFIX: ChangedCell.Type
+    DELETION: ChangedCell.Type
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    COLUMN_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    type: ChangedCell.Type
+    column: bytes
+    value: bytes
+    timestamp_millis: int
+    def __init__(self, type: _Optional[_Union[ChangedCell.Type, str]] = ..., column: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp_millis: _Optional[int] = ...) -> None: ...

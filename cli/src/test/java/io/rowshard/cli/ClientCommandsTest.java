@@ -131,7 +131,7 @@ final class ClientCommandsTest {
         .contains("\"type\":\"mutation\",\"key\":\"z\"", "\"value\":5,");
     assertThat(runSuccessfully(read)).isEmpty();
 
-    runSuccessfully("stream", "disable", table);
+    runSuccessfully("stream", "disable", table, "--yes");
     runSuccessfully("stream", "enable", table);
     assertFailure(run(read), 1, "created again");
   }

@@ -16,9 +16,12 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.gateway.RequestMarshaller.Request;
+import io.rowshard.gateway.v1.CreateChangeCursorRequest;
 import io.rowshard.gateway.v1.GatewayGrpc;
 import io.rowshard.gateway.v1.GetRequest;
 import io.rowshard.gateway.v1.ListRangesRequest;
+import io.rowshard.gateway.v1.ReadChangesRequest;
+import io.rowshard.gateway.v1.RepartitionChangeCursorsRequest;
 import io.rowshard.gateway.v1.ScanRequest;
 import io.rowshard.gateway.v1.WriteRequest;
 import io.rowshard.runtime.PeerIdentity;
@@ -90,7 +93,22 @@ final class GatewayService {
                 GatewayGrpc.getListRangesMethod(),
                 ListRangesRequest.getDefaultInstance(),
                 ListRangesRequest.parser(),
-                createReadFactory(Reads::listRanges)));
+                createReadFactory(Reads::listRanges)),
+            bindMethod(
+                GatewayGrpc.getCreateChangeCursorMethod(),
+                CreateChangeCursorRequest.getDefaultInstance(),
+                CreateChangeCursorRequest.parser(),
+                createReadFactory(ChangeStreams::createCursor)),
+            bindMethod(
+                GatewayGrpc.getRepartitionChangeCursorsMethod(),
+                RepartitionChangeCursorsRequest.getDefaultInstance(),
+                RepartitionChangeCursorsRequest.parser(),
+                createReadFactory(ChangeStreams::repartitionCursors)),
+            bindMethod(
+                GatewayGrpc.getReadChangesMethod(),
+                ReadChangesRequest.getDefaultInstance(),
+                ReadChangesRequest.parser(),
+                createReadFactory(ChangeStreams::readChanges)));
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(GatewayGrpc.SERVICE_NAME)
             .setSchemaDescriptor(GatewayGrpc.getServiceDescriptor().getSchemaDescriptor());

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers read requests through a client. Each method, and its iterator, may block. */
 final class Reads {
-  private static final int TARGET_RESPONSE_BYTES = 128 << 10;
+  static final int TARGET_RESPONSE_BYTES = 128 << 10;
   private static final int MAX_REQUEST_BYTES = 2 * Limits.MAX_SELECTION_BYTES;
 
   private Reads() {}
@@ -88,7 +88,7 @@ final class Reads {
     return Iterators.singletonIterator(response.build());
   }
 
-  private static void checkRequest(Message request) {
+  static void checkRequest(Message request) {
     checkArgument(
         request.getSerializedSize() <= MAX_REQUEST_BYTES,
         "the request of %s bytes exceeds the limit of %s bytes",

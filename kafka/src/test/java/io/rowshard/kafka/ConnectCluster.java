@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
+import io.rowshard.cli.LocalCluster;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -33,10 +34,11 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /** A Kafka broker and distributed Connect workers, as processes that load the packaged plugin. */
 final class ConnectCluster implements AutoCloseable {
   static final int ROWSHARD_BASE_PORT = Integer.getInteger("rowshard.test.basePort", 24_000);
+  static final String[] SMALL_JVM = {"-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"};
 
   private static final int BROKER_PORT = ROWSHARD_BASE_PORT + 2000;
   private static final int FIRST_WORKER_PORT = BROKER_PORT + 2;
-  private static final String BROKER_ADDRESS = "127.0.0.1:" + BROKER_PORT;
+  static final String BROKER_ADDRESS = "127.0.0.1:" + BROKER_PORT;
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -57,6 +59,15 @@ final class ConnectCluster implements AutoCloseable {
         Files.createDirectory(directory.resolve("plugins")).resolve("rowshard"),
         this.pluginDirectory);
     admin = Admin.create(Map.of("bootstrap.servers", BROKER_ADDRESS));
+  }
+
+  static LocalCluster createRowshardCluster(Path directory, int serverCount) {
+    return LocalCluster.builder(directory.resolve("rowshard"))
+        .serverCount(serverCount)
+        .basePort(ROWSHARD_BASE_PORT)
+        .setting("memory", "384MiB")
+        .setting("java-options", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-AlwaysPreTouch")
+        .build();
   }
 
   static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
@@ -86,6 +97,9 @@ final class ConnectCluster implements AutoCloseable {
         auto.create.topics.enable=false
         offsets.topic.replication.factor=1
         offsets.topic.num.partitions=1
+        transaction.state.log.replication.factor=1
+        transaction.state.log.min.isr=1
+        transaction.state.log.num.partitions=1
         group.initial.rebalance.delay.ms=0
         """
             .formatted(BROKER_ADDRESS, BROKER_PORT + 1, directory.resolve("broker")));
@@ -224,7 +238,13 @@ final class ConnectCluster implements AutoCloseable {
 
   KafkaConsumer<String, String> createConsumer() {
     return new KafkaConsumer<>(
-        Map.of("bootstrap.servers", BROKER_ADDRESS, "auto.offset.reset", "earliest"),
+        Map.of(
+            "bootstrap.servers",
+            BROKER_ADDRESS,
+            "auto.offset.reset",
+            "earliest",
+            "isolation.level",
+            "read_committed"),
         new StringDeserializer(),
         new StringDeserializer());
   }

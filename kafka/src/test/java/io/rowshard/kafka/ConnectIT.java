@@ -58,20 +58,10 @@ final class ConnectIT {
 
   @BeforeAll
   static void startClusters() throws Exception {
-    cluster =
-        LocalCluster.builder(directory.resolve("rowshard"))
-            .serverCount(4)
-            .basePort(ConnectCluster.ROWSHARD_BASE_PORT)
-            .setting("memory", "384MiB")
-            .setting("java-options", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-AlwaysPreTouch")
-            .build();
+    cluster = ConnectCluster.createRowshardCluster(directory, 4);
     connect =
         new ConnectCluster(
-            directory.resolve("kafka"),
-            Path.of("target/lib"),
-            "-Xmx512m",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:+UseSerialGC");
+            directory.resolve("kafka"), Path.of("target/lib"), ConnectCluster.SMALL_JVM);
     cluster.start();
     connect.startBroker();
     connect.startWorker(0);

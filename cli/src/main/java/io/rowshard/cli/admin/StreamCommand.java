@@ -1,5 +1,7 @@
 package io.rowshard.cli.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.rowshard.cli.data.StreamReadCommand;
 import io.rowshard.cli.node.DurationConverter;
 import java.time.Duration;
@@ -43,7 +45,15 @@ public final class StreamCommand {
   @Command(
       name = "disable",
       description = "Ends a table's stream, and deletes its changes. Its cursors become invalid.")
-  void disableStream(@Parameters(paramLabel = "TABLE") String table, @Mixin AdminOptions options) {
+  void disableStream(
+      @Parameters(paramLabel = "TABLE") String table,
+      @Option(names = "--yes", description = "Confirms the deletion, which cannot be undone.")
+          boolean isConfirmed,
+      @Mixin AdminOptions options) {
+    checkArgument(
+        isConfirmed,
+        "disabling the stream of table %s deletes its changes permanently; confirm with --yes",
+        table);
     options.apply(
         admin -> admin.disableChangeStream(table), "table " + table + " has no change stream");
   }
