@@ -27,6 +27,8 @@ public enum Feature {
   SERVER_IP_ADDRESSES(ClusterVersion.V2),
   /** A run replica overwrites the file of a deleted one, and ends with a descriptor. */
   RECYCLED_RUN_FILES(ClusterVersion.V2),
+  /** A run's footer bounds the timestamps of backfilled cells. */
+  BACKFILL_BOUNDS(ClusterVersion.V2),
   /** A restored table has a minimum timestamp, and its origin can be declared. */
   RESTORE_ORIGIN_RULES(ClusterVersion.V2),
   /** A snapshot records its cluster version, below which no cluster restores its backup. */

@@ -187,7 +187,11 @@ final class PageScan {
   }
 
   private static NamespaceStatistics getRowStatistics(Run run) {
-    return requireNonNullElse(run.peekFooter(), RunFooter.getDefaultInstance()).getRows();
+    return getFooter(run).getRows();
+  }
+
+  private static RunFooter getFooter(Run run) {
+    return requireNonNullElse(run.peekFooter(), RunFooter.getDefaultInstance());
   }
 
   private static long estimateRowBytes(List<Run> runs) {
@@ -238,13 +242,17 @@ final class PageScan {
         projection.keepsWholeRows() && exclusions.isEmpty()
             ? config.ioBytes()
             : config.ioBytes() * Math.max(1, SELECTION_FETCH_FACTOR / Math.max(1, runs.size()));
-    for (int index = 0; index < runs.size(); index++) {
+    int neededCount = runs.size();
+    while (neededCount > 0 && precedesTimeRange(runs.get(neededCount - 1))) {
+      neededCount--;
+    }
+    for (int index = 0; index < neededCount; index++) {
       KeyIntervals intervals = intervalsByRun.get(index);
       Slice bound = findFirstKeyBound(intervals, origin);
-      if (bound == null) {
+      Run run = runs.get(index);
+      if (bound == null || (precedesTimeRange(run) && getFooter(run).getOnlyGuardedCells())) {
         continue;
       }
-      Run run = runs.get(index);
       int shareBytes =
           (int)
               Math.max(
@@ -258,6 +266,14 @@ final class PageScan {
         cursor.addDeferredSource(source, Slice.of(bound.toByteArray()));
       }
     }
+  }
+
+  /** Such a run has no selected cell, and matters only if it can hide one of an older run. */
+  private boolean precedesTimeRange(Run run) {
+    long endMillis = getFooter(run).getCellEndMillis();
+    return endMillis > 0
+        ? endMillis <= projection.startMillis()
+        : run.getSummary().getMaxCellMillis(Namespace.ROW) < projection.startMillis();
   }
 
   /** Returns a key before which the scan meets none of a run, or null if it meets none at all. */

@@ -371,7 +371,7 @@ final class RunWriteJob {
           return Step.NEEDS_ROW_FETCH;
         }
         if (isAtEndOfRun()) {
-          builder.finish(Bytes.EMPTY);
+          builder.finish(Bytes.EMPTY, state.engine.features());
           return Step.FILE_FULL;
         }
         if (cursor.hasLargeVersion()) {
@@ -387,7 +387,7 @@ final class RunWriteJob {
       } else if (!hashedKeys.isEmpty()) {
         return Step.HASHED_KEYS_DUE;
       } else {
-        builder.finish(checkpoint);
+        builder.finish(checkpoint, state.engine.features());
         return Step.FINISHED;
       }
     }

@@ -46,6 +46,7 @@ final class FooterBuilder {
 
   private long maxRowCellMillis;
   private long maxKeyCellMillis;
+  private boolean hasOnlyGuardedCells = true;
 
   FooterBuilder(int minGapRatio, boolean hasRowSample) {
     this.hasRowSample = hasRowSample;
@@ -57,6 +58,7 @@ final class FooterBuilder {
     isRow = Namespace.of(key) == Namespace.ROW;
     entryKeyHash = keyHash;
     hidesOlder = Version.hasFlag(firstFragment, Version.HIDES_OLDER);
+    hasOnlyGuardedCells &= !(isRow && hidesOlder);
     hasCells = false;
     entryBytes = 0;
     (isRow ? rowIntervals : keyIntervals).addKey(key);
@@ -94,6 +96,8 @@ final class FooterBuilder {
     for (cell.wrap(fragment); cell.next(); cellOffset = cell.getValue().getEndOffset()) {
       addCellTimestamp(cell.getTimestampMillis());
       if (isRow) {
+        hasOnlyGuardedCells &=
+            cell.hasFlag(Version.CELL_GUARDED) && !cell.hasFlag(Version.CELL_TOMBSTONE);
         int cellBytes = cell.getValue().getEndOffset() - cellOffset;
         garbage.addCell(entryKeyHash, cell, Math.round(sizeFactor * cellBytes));
       }
@@ -153,6 +157,13 @@ final class FooterBuilder {
         namespace == Namespace.ROW
             ? maxRowCellMillis - rows.getNewestTimestampMillis()
             : maxKeyCellMillis - idempotencyKeys.getNewestTimestampMillis());
+  }
+
+  /** Bounds the timestamps of the rows' cells, if their write times would overstate them. */
+  void addBackfillBounds(RunFooter.Builder footer) {
+    if (maxRowCellMillis < rows.getNewestTimestampMillis()) {
+      footer.setCellEndMillis(maxRowCellMillis + 1).setOnlyGuardedCells(hasOnlyGuardedCells);
+    }
   }
 
   RunSample buildSample() {

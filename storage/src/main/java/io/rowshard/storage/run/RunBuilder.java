@@ -1,5 +1,7 @@
 package io.rowshard.storage.run;
 
+import io.rowshard.protocol.Feature;
+import io.rowshard.protocol.FeatureGate;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -293,11 +295,14 @@ public final class RunBuilder {
   }
 
   /** Encodes the rest of the file, which the next {@link #takeChunk} returns. */
-  public void finish(byte[] checkpoint) throws IOException {
+  public void finish(byte[] checkpoint, FeatureGate features) throws IOException {
     enterNamespace(Namespace.IDEMPOTENCY_KEY);
     endBlock();
     endPartition();
     RunFooter.Builder finished = footerBuilder.buildFooter(rowsEndOffset, fileBytes);
+    if (features.isEnabled(Feature.BACKFILL_BOUNDS)) {
+      footerBuilder.addBackfillBounds(finished);
+    }
     byte[] directory = SectionIndex.encode(firstKey, directoryEntries);
     context.cache().putIndex(runId, fileBytes, SectionIndex.parse(directory));
     writeSection(Slice.of(directory));
