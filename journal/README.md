@@ -150,6 +150,7 @@ Add each new design entry or measurement to the index below.
 ## Measurements
 
 - [The baseline](measurements/baseline.md)
+- [Parallel scans, backfilled rows and compound increments](measurements/scans-and-compounds.md)
 - [The time of CI](measurements/ci-time.md)
 - [Performance up to commit c903d366](measurements/earlier-performance.md)
 - [The first runs on 300 and 100 servers](measurements/earlier-scale-runs.md)

@@ -61,7 +61,7 @@ final class ConnectCluster implements AutoCloseable {
     admin = Admin.create(Map.of("bootstrap.servers", BROKER_ADDRESS));
   }
 
-  static LocalCluster createRowshardCluster(Path directory, int serverCount) {
+  static LocalCluster createRowshardCluster(Path directory, int serverCount) throws IOException {
     return LocalCluster.builder(directory.resolve("rowshard"))
         .serverCount(serverCount)
         .basePort(ROWSHARD_BASE_PORT)

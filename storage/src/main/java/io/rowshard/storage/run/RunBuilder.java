@@ -1,12 +1,12 @@
 package io.rowshard.storage.run;
 
-import io.rowshard.protocol.Feature;
-import io.rowshard.protocol.FeatureGate;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.Feature;
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunInfo;
