@@ -80,7 +80,7 @@ public final class RowshardSinkConnector extends SinkConnector {
       String setting = matcher.find() ? matcher.group(1) : SinkConfig.BOOTSTRAP_SERVERS;
       List<ConfigValue> values = new ArrayList<>(result.configValues());
       values.removeIf(value -> value.name().equals(setting));
-      values.add(new ConfigValue(setting, properties.get(setting), List.of(), List.of(message)));
+      values.add(new ConfigValue(setting, null, List.of(), List.of(message)));
       return new Config(values);
     }
     return result;
