@@ -1,5 +1,6 @@
 package io.rowshard.coordinator;
 
+import io.rowshard.coordinator.placement.RangeSplitter;
 import io.rowshard.coordinator.clock.ClockMonitor;
 import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.health.FailureDetector;
@@ -148,7 +149,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             changeStreams);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
     purges = new PurgeService(loop, metadata, committer, channelFactory);
-    commits = new CommitService(metadata, committer, assigner, snapshots, replicas, metrics);
+    commits = new CommitService(metadata, committer, assigner, new RangeSplitter(config, metadata, assigner, metrics), snapshots, replicas, metrics);
     commitQueue =
         new CommitQueue(
             loop,

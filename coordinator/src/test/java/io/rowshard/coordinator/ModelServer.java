@@ -296,7 +296,7 @@ public final class ModelServer {
             record,
             RangeUpdate.newBuilder()
                 .setKind(RangeUpdate.Kind.RELEASE)
-                .setSplitKey(assignment.getSplitKey()));
+                .addAllSplitKeys(assignment.getSplitKey().isEmpty() ? List.of() : List.of(assignment.getSplitKey())));
       }
     }
     ranges.keySet().retainAll(assignedIds);

@@ -37,6 +37,8 @@ public enum Feature {
   OPEN_BEFORE_FLUSH(ClusterVersion.V2),
   /** Owners move files to the holders that the coordinator chooses. */
   FILE_MOVES(ClusterVersion.V2),
+  /** One commit splits a range at several keys, and assigns the parts to several servers. */
+  MULTIWAY_SPLITS(ClusterVersion.V2),
   /** Settings in the metadata override those of the nodes. */
   CLUSTER_SETTINGS(ClusterVersion.V2),
   /** Redo records have positions, and manifests list change files. */

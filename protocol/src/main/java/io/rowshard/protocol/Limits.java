@@ -31,6 +31,9 @@ public final class Limits {
   /** The limit on a request's mutations, which bounds the size of its response. */
   public static final int MAX_REQUEST_MUTATION_COUNT = 1 << 16;
 
+  /** The limit on the ranges that one split creates. */
+  public static final int MAX_SPLIT_PART_COUNT = 64;
+
   /** The limit on the encoding of a read's columns and column ranges. */
   public static final int MAX_SELECTION_BYTES = 256 << 10;
 

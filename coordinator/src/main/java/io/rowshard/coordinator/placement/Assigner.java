@@ -36,7 +36,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses owners, and carries out assignments, moves, splits and merges. */
+/** Chooses owners, and carries out assignments, moves and merges. */
 public final class Assigner {
   /** A server that holds a range's runs may exceed the others by this share of its ranges. */
   private static final double RUN_HOLDER_TOLERANCE = 0.03;
@@ -248,23 +248,10 @@ public final class Assigner {
     metrics.moves.increment();
   }
 
-  /** Replaces a released range with two that share its runs and its owner. */
-  public void splitReleasedRange(
-      Range range, RangeRecord record, ByteString splitKey, boolean isAutomatic) {
-    for (RangeRecord.Builder half : createHalves(record, splitKey, isAutomatic)) {
-      Range created = metadata.createRange(half, range.getOwner());
-      created.rowsPerSecond = range.rowsPerSecond / 2;
-      created.setStoredBytes(range.getStoredBytes() / 2);
-    }
-    deleteRange(range);
-    metrics.splits.increment();
-  }
-
-  private static List<RangeRecord.Builder> createHalves(
-      RangeRecord record, ByteString splitKey, boolean isAutomatic) {
+  private static List<RangeRecord.Builder> createHalves(RangeRecord record, ByteString userKey) {
     return List.of(
-        record.toBuilder().clearMerged().setEndKey(splitKey).setAutomaticEnd(isAutomatic),
-        record.toBuilder().clearMerged().setStartKey(splitKey).setAutomaticStart(isAutomatic));
+        record.toBuilder().setEndKey(userKey).clearAutomaticEnd(),
+        record.toBuilder().setStartKey(userKey).clearAutomaticStart());
   }
 
   /** Replaces two open neighbors of one owner with a range whose data is in {@code manifest}. */
@@ -290,7 +277,7 @@ public final class Assigner {
       metrics.merges.increment();
     } else {
       // A user has since chosen the same bound. The new records tell the owner so.
-      createHalves(record.build(), upperRecord.getStartKey(), /* isAutomatic= */ false)
+      createHalves(record.build(), upperRecord.getStartKey())
           .forEach(half -> metadata.createRange(half, lower.getOwner()));
     }
     deleteRange(lower);

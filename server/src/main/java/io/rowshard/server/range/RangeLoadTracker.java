@@ -7,16 +7,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Measures one range's request rates, and finds a key that divides a high write rate.
- *
- * <p>The median key of one window is only a candidate. It must also divide the next window's load,
- * so neither one hot row nor ascending keys cause a split that would not help.
- */
+/** Measures one range's request rates. */
 public final class RangeLoadTracker {
-  private static final int SAMPLE_COUNT = 64;
-  private static final double MIN_SHARE = 0.2;
-
+  private final LoadSplitDetector splitDetector = new LoadSplitDetector();
   private long rowCount;
   private long byteCount;
   private long readCount;
@@ -25,48 +18,27 @@ public final class RangeLoadTracker {
   private double bytesPerSecond;
   private double readsPerSecond;
 
-  /** Every this many rows, a key is sampled. Zero while the range is not busy. */
-  private long sampleStride;
-
-  private final List<byte[]> sampledKeys = new ArrayList<>(0);
-  private byte @Nullable [] candidateKey;
-
-  public void addWrite(MutationView mutation) {
+  public void addWrite(MutationView mutation, long clusterMillis) {
     rowCount++;
     byteCount += mutation.getLength();
-    if (sampleStride > 0 && rowCount % sampleStride == 0 && sampledKeys.size() < 4 * SAMPLE_COUNT) {
-      sampledKeys.add(
-          ByteBufUtil.getBytes(
-              mutation.getBuffer(), mutation.getKeyOffset(), mutation.getKeyLength()));
-    }
+    splitDetector.addWrite(mutation, clusterMillis);
   }
 
   public void addRead() {
     readCount++;
   }
 
-  /** Ends a window, and returns a split key if the rate is at least {@code splitRowsPerSecond}. */
-  public byte @Nullable [] endWindow(double windowSeconds, double splitRowsPerSecond) {
+  public void endWindow(double windowSeconds) {
     rowsPerSecond = rowCount / windowSeconds;
     bytesPerSecond = byteCount / windowSeconds;
     readsPerSecond = readCount / windowSeconds;
-    boolean busy = rowsPerSecond >= splitRowsPerSecond;
-    byte[] splitKey =
-        busy && candidateKey != null && dividesSample(candidateKey) ? candidateKey : null;
-    sampledKeys.sort(Arrays::compareUnsigned);
-    candidateKey = busy && !sampledKeys.isEmpty() ? sampledKeys.get(sampledKeys.size() / 2) : null;
-    sampleStride = busy ? 1 + rowCount / SAMPLE_COUNT : 0;
-    sampledKeys.clear();
     rowCount = 0;
     byteCount = 0;
     readCount = 0;
-    return splitKey;
   }
 
-  private boolean dividesSample(byte[] key) {
-    long leftCount =
-        sampledKeys.stream().filter(sample -> Arrays.compareUnsigned(sample, key) < 0).count();
-    return Math.min(leftCount, sampledKeys.size() - leftCount) > MIN_SHARE * sampledKeys.size();
+  public LoadSplitDetector getSplitDetector() {
+    return splitDetector;
   }
 
   public double getRowsPerSecond() {

@@ -1,5 +1,6 @@
 package io.rowshard.server.range;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 
 /** Why an owner gives up a range. */
@@ -7,8 +8,22 @@ public sealed interface Release {
   /** The coordinator assigns it again. */
   record Move() implements Release {}
 
-  /** Two ranges replace it. {@code isAutomatic} unless a user asked for that. */
-  record Split(ByteString key, boolean isAutomatic) implements Release {}
+  /**
+   * One more range than there are {@code keys} replaces it.
+   *
+   * @param partRowsPerSecond each part's demand, or empty if the parts stay on this server
+   * @param isAutomatic false if a user asked for the split
+   */
+  record Split(List<ByteString> keys, List<Float> partRowsPerSecond, boolean isAutomatic)
+      implements Release {
+    public Split(ByteString key, boolean isAutomatic) {
+      this(List.of(key), List.of(), isAutomatic);
+    }
+
+    public Split withoutRates() {
+      return new Split(keys, List.of(), isAutomatic);
+    }
+  }
 
   /** One range replaces both. The update of {@code lower} commits the release of both. */
   record Merge(Range lower, Range upper) implements Release {}

@@ -110,6 +110,11 @@ public final class SessionMemory {
         && evictUntilFree(requiredBytes);
   }
 
+  /** Returns how many copies of the table of {@code range} take half of the free memory. */
+  public long countAdmittedCopies(RangeSessions range) {
+    return pool.getFreeBytes() / 2 / Math.max(1, range.getTableBytes());
+  }
+
   /**
    * Returns whether reloads of spilled marks may {@link #reserve} {@code sizeBytes}. They leave the
    * memory that an outcome of any size needs, or the writes that wait for them could be refused
