@@ -1,6 +1,5 @@
 package io.rowshard.coordinator;
 
-import io.rowshard.coordinator.placement.RangeSplitter;
 import io.rowshard.coordinator.clock.ClockMonitor;
 import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.health.FailureDetector;
@@ -14,6 +13,7 @@ import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.Balancer;
 import io.rowshard.coordinator.placement.Drainer;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
+import io.rowshard.coordinator.placement.RangeSplitter;
 import io.rowshard.coordinator.replica.MetadataReplication;
 import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.coordinator.service.AdminService;
@@ -149,7 +149,15 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             changeStreams);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
     purges = new PurgeService(loop, metadata, committer, channelFactory);
-    commits = new CommitService(metadata, committer, assigner, new RangeSplitter(config, metadata, assigner, metrics), snapshots, replicas, metrics);
+    commits =
+        new CommitService(
+            metadata,
+            committer,
+            assigner,
+            new RangeSplitter(config, metadata, assigner, metrics),
+            snapshots,
+            replicas,
+            metrics);
     commitQueue =
         new CommitQueue(
             loop,

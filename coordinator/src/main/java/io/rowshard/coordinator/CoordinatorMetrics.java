@@ -23,6 +23,7 @@ public final class CoordinatorMetrics {
   public final Counter moves;
   public final Counter failedOpenMoves;
   public final Counter splits;
+  public final Counter multiwaySplits;
   public final Counter merges;
   public final Counter invalidCommits;
   private final Counter writtenRecords;
@@ -53,6 +54,7 @@ public final class CoordinatorMetrics {
         createCounter(
             registry, "moves.unopened", "Moves of ranges that their owner could not open");
     splits = createCounter(registry, "splits", "Ranges split");
+    multiwaySplits = createCounter(registry, "splits.multiway", "Splits into more than two ranges");
     merges = createCounter(registry, "merges", "Pairs of ranges merged");
     invalidCommits =
         createCounter(registry, "commits.invalid", "Commits refused as a defect of the server");

@@ -28,11 +28,14 @@ import io.rowshard.protocol.proto.WatchResponse;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.simulator.SimulatedProcess;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CommitTest {
   /** Above the sequence of any commit that the model server sends. */
@@ -390,6 +393,43 @@ class CommitTest {
     CommitRequest.Builder request = createCommit(SEQUENCE, 1, unusedFileId);
     request.getRangesBuilder(0).setKind(RangeUpdate.Kind.RELEASE).clearManifest();
     assertThat(sendCommit(request).getLogClosed()).isTrue();
+  }
+
+  private CommitRequest.Builder createSplit(String keySuffixes, List<Float> rates) {
+    ByteString startKey = cluster.readRange(rangeId).getStartKey();
+    CommitRequest.Builder request = createCommit(SEQUENCE, 1, unusedFileId);
+    request
+        .getRangesBuilder(0)
+        .setKind(RangeUpdate.Kind.RELEASE)
+        .addAllPartRowsPerSecond(rates)
+        .addAllSplitKeys(
+            keySuffixes
+                .chars()
+                .mapToObj(
+                    suffix -> startKey.concat(ByteString.copyFrom(new byte[] {(byte) suffix})))
+                .toList());
+    return request;
+  }
+
+  @Test
+  void splitAtSeveralKeysCreatesAdjacentRanges() {
+    assertThat(sendCommit(createSplit("abc", List.of(1f, 2f, 3f, 4f))).getLogClosed()).isFalse();
+
+    assertThat(cluster.readRanges()).hasSize(13);
+    for (long id = 11; id < 14; id++) {
+      assertThat(cluster.readRange(id).getEndKey())
+          .isEqualTo(cluster.readRange(id + 1).getStartKey());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ba, 3, 1", "aa, 3, 1", "ab, 2, 1", "ab, 3, -1", "ab, 3, NaN"})
+  void splitWithInvalidKeysOrRatesIsRefused(String keySuffixes, int rateCount, float rate) {
+    assertThat(
+            sendCommit(createSplit(keySuffixes, Collections.nCopies(rateCount, rate)))
+                .getLogClosed())
+        .isTrue();
+    assertThat(cluster.readRanges()).hasSize(10);
   }
 
   @Test

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.RangeUpdate;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +40,38 @@ final class MetadataBudgetTest {
     cluster.runCommand(AdminRequests.dropTable(1));
     cluster.runCommand(AdminRequests.createTable("second", 550));
     assertThat(cluster.getStatus().getMetadataFull()).isFalse();
+  }
+
+  @Test
+  void splitCreatesOnlyThePartsThatFit() {
+    cluster.runCommand(AdminRequests.createTable("second", 450));
+    assertThat(cluster.getStatus().getMetadataFull()).isFalse();
+    RangeRecord range = cluster.readRange(cluster.getFirstRangeId(0));
+    RangeUpdate.Builder split =
+        RangeUpdate.newBuilder()
+            .setKind(RangeUpdate.Kind.RELEASE)
+            .setRangeId(range.getRangeId())
+            .setEpoch(range.getEpoch())
+            .setManifest(range.getManifest());
+    for (byte suffix = 1; suffix < Limits.MAX_SPLIT_PART_COUNT; suffix++) {
+      split.addSplitKeys(range.getStartKey().concat(ByteString.copyFrom(new byte[] {suffix})));
+    }
+
+    cluster.callAndWait(
+        Methods.COMMIT,
+        CommitRequest.newBuilder()
+            .setLogId(range.getOwnerLogId())
+            .setSequence(1000)
+            .addRanges(split)
+            .build());
+
+    assertThat(cluster.readRanges()).hasSizeBetween(602, 640);
+    assertThat(cluster.readRanges())
+        .filteredOn(
+            part ->
+                part.getTableId() == range.getTableId()
+                    && part.getEndKey().equals(range.getEndKey()))
+        .hasSize(1);
   }
 
   @ParameterizedTest

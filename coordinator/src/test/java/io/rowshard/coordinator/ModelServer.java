@@ -296,7 +296,10 @@ public final class ModelServer {
             record,
             RangeUpdate.newBuilder()
                 .setKind(RangeUpdate.Kind.RELEASE)
-                .addAllSplitKeys(assignment.getSplitKey().isEmpty() ? List.of() : List.of(assignment.getSplitKey())));
+                .addAllSplitKeys(
+                    assignment.getSplitKey().isEmpty()
+                        ? List.of()
+                        : List.of(assignment.getSplitKey())));
       }
     }
     ranges.keySet().retainAll(assignedIds);

@@ -18,9 +18,13 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Replaces a released range with its parts, and spreads those of a split for load. */
 public final class RangeSplitter {
+  private static final Logger LOG = LoggerFactory.getLogger(RangeSplitter.class);
+
   /** Summing a server's load visits its ranges, so only this many servers compete for each part. */
   private static final int CANDIDATES_PER_PART = 4;
 
@@ -76,6 +80,14 @@ public final class RangeSplitter {
     }
     assigner.deleteRange(range);
     metrics.splits.increment();
+    if (partCount > 2) {
+      metrics.multiwaySplits.increment();
+      LOG.info(
+          "Splitting range {} into part_count={} on server_count={}",
+          range.id,
+          partCount,
+          owners.stream().distinct().count());
+    }
   }
 
   /** Gives each part, the busiest first, to the least utilized server. The owner wins a tie. */

@@ -1,11 +1,6 @@
 package io.rowshard.server.range;
 
-import io.netty.buffer.ByteBufUtil;
 import io.rowshard.protocol.client.MutationView;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Measures one range's request rates. */
 public final class RangeLoadTracker {

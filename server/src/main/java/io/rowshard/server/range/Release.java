@@ -1,7 +1,7 @@
 package io.rowshard.server.range;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
+import java.util.List;
 
 /** Why an owner gives up a range. */
 public sealed interface Release {

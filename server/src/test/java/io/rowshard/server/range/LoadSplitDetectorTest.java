@@ -125,7 +125,10 @@ final class LoadSplitDetectorTest {
         requireNonNull(findSplit(() -> random.nextBoolean() ? chooseUniformKey() : 500, 1_000))
             .partRowsPerSecond();
 
-    assertThat(rates).filteredOn(rate -> rate > 1_000).singleElement().matches(rate -> rate > 4_500);
+    assertThat(rates)
+        .filteredOn(rate -> rate > 1_000)
+        .singleElement()
+        .matches(rate -> rate > 4_500);
   }
 
   /** The keys are times, which differ among the writers by up to {@code spreadSeconds}. */

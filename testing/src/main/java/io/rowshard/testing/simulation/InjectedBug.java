@@ -68,6 +68,11 @@ enum InjectedBug {
   NEW_NONCE_ON_RETRY,
   UNKNOWN_REPORTED_AS_NOT_APPLIED,
   RELEASE_WITHOUT_FLUSH,
+  /** The inner parts of a split, which a halving does not have, lack the parent's sessions. */
+  SPLIT_PARTS_WITHOUT_SESSIONS,
+  SPLIT_PARTS_WITHOUT_CHANGES,
+  SPLIT_PARTS_OVERLAP,
+  MULTIWAY_SPLIT_BEFORE_FINALIZATION,
   MERGE_WITH_SESSIONS,
   MERGE_WITH_INHERITED_RUNS,
   MERGE_KEEPS_ONE_FLOOR,
@@ -139,6 +144,17 @@ enum InjectedBug {
               replaceUses("storage.RangeChanges", "readChanges", "isClosed", "$_ = false;"));
       default -> List.of(createRewrite());
     };
+  }
+
+  /** Runs {@code code} on the record of each new part that is neither a table's first nor last. */
+  private static Rewrite editInnerParts(String code) {
+    return replaceUses(
+        "coordinator.placement.RangeSplitter",
+        "splitReleasedRange",
+        "createRange",
+        "if (!$1.getStartKey().isEmpty() && !$1.getEndKey().isEmpty()) "
+            + code
+            + " $_ = $proceed($$);");
   }
 
   private Rewrite createRewrite() {
@@ -293,6 +309,12 @@ enum InjectedBug {
           prependCode("client.internal.write.WriteLedger", "fail", "$1.unansweredCount = 0;");
       case RELEASE_WITHOUT_FLUSH ->
           replaceUses("server.lifecycle.RangeReleaser", "close", "flush", "$2.run();");
+      case SPLIT_PARTS_WITHOUT_SESSIONS ->
+          editInnerParts("$1.getManifestBuilder().setIgnoresCheckpoint(true);");
+      case SPLIT_PARTS_WITHOUT_CHANGES -> editInnerParts("$1.getManifestBuilder().clearChanges();");
+      case SPLIT_PARTS_OVERLAP -> editInnerParts("$1.clearEndKey();");
+      case MULTIWAY_SPLIT_BEFORE_FINALIZATION ->
+          replaceBody("server.lifecycle.AutomaticSplitter", "isMultiwayEnabled", "return true;");
       case MERGE_WITH_SESSIONS ->
           replaceBody("server.session.RangeSessions", "isEmpty", "return true;");
       case MERGE_WITH_INHERITED_RUNS ->

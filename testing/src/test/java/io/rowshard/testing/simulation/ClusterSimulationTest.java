@@ -34,6 +34,7 @@ final class ClusterSimulationTest {
           "rowshard.coordinator.merges",
           "rowshard.coordinator.moves",
           "rowshard.coordinator.splits",
+          "rowshard.coordinator.splits.multiway",
           "rowshard.segment.log.recycled",
           "rowshard.segment.log.switches.failed",
           "rowshard.segment.log.switches.late",

@@ -214,6 +214,16 @@ final class InjectedBugTest {
               RecycledRunScenarioTest.class, "purgeRemovesRecycledFiles", "[the files");
       case RELEASE_WITHOUT_FLUSH ->
           new ScenarioTest(FlushScenarioTest.class, "moveKeepsTheWritesThatFollowItsFirstFlush");
+      case SPLIT_PARTS_WITHOUT_SESSIONS, SPLIT_PARTS_WITHOUT_CHANGES ->
+          new ScenarioTest(MultiwaySplitScenarioTest.class, "formerOwnerLosesPowerAtTheCommit");
+      case SPLIT_PARTS_OVERLAP ->
+          new ScenarioTest(
+              MultiwaySplitScenarioTest.class,
+              "formerOwnerLosesPowerAtTheCommit",
+              "ranges overlap");
+      case MULTIWAY_SPLIT_BEFORE_FINALIZATION ->
+          new ScenarioTest(
+              MultiwaySplitScenarioTest.class, "rangeOnlyHalvesUntilTheUpgradeIsFinalized");
       case MERGE_WITH_SESSIONS -> new ScenarioTest(merge, "markOfOneRangeHidesNoPutOfTheOther");
       case MERGE_WITHOUT_FLUSH ->
           new ScenarioTest(merge, "unflushedIdempotencyKeyOutlivesTheMerge");
