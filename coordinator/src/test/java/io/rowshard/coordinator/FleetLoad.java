@@ -1,10 +1,12 @@
 package io.rowshard.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.Quantiles;
+import com.google.common.primitives.Ints;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -44,6 +47,7 @@ final class FleetLoad {
   private final List<NettyRuntime> runtimes;
 
   private final List<ModelServer> servers = new ArrayList<>();
+  private final Map<String, ModelServer> serversByAddress = new ConcurrentHashMap<>();
   private final List<MatureRuns> runs = new ArrayList<>();
   private final Queue<Long> commitLatenciesNanos = new ConcurrentLinkedQueue<>();
   private final List<Address> coordinators;
@@ -86,7 +90,7 @@ final class FleetLoad {
       if (hasStreams) {
         getLoop(index).execute(runs.get(index)::fillChanges);
       }
-      Thread.sleep(150);
+      Thread.sleep(80);
     }
     Thread.sleep(SECONDS.toMillis(REPORT_SECONDS));
     for (int index = 0; index < serverCount; index++) {
@@ -115,6 +119,11 @@ final class FleetLoad {
             () -> new ModelServer(getLoop(index), runtime.createNetwork(), address, coordinators));
     server.commitLatencyListener = commitLatenciesNanos::add;
     server.loadModel = range -> RangeLoad.newBuilder().setRowsPerSecond(33).setStoredBytes(1 << 30);
+    // As in HeartbeatSender: four times a second, and up to three times as often in a small fleet.
+    server.heartbeatIntervalNanos =
+        MILLISECONDS.toNanos(250) / Ints.constrainToRange(625 / runtimes.size(), 1, 3);
+    server.peerMapVersions = peer -> serversByAddress.get(peer).getMapVersion();
+    serversByAddress.put(server.getAddress(), server);
     servers.add(server);
     getLoop(index).execute(server::register);
   }

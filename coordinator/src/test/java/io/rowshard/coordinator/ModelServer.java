@@ -1,5 +1,6 @@
 package io.rowshard.coordinator;
 
+import io.rowshard.protocol.proto.WatchResponse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,13 +56,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 
 /** The control protocol of a server that stores no row. Confined to its event loop. */
 public final class ModelServer {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(750);
-  private static final long HEARTBEAT_INTERVAL_NANOS = MILLISECONDS.toNanos(83);
-  private static final int HEARTBEATS_PER_LOAD_REPORT = 60;
+  private static final long LOAD_REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(5_000);
   private static final int WATCH_WAIT_MILLIS = 10_000;
   private static final int MAX_RUN_COUNT = 6;
 
@@ -78,6 +79,12 @@ public final class ModelServer {
   public boolean answersPings = true;
   public boolean opensRanges = true;
   public boolean callsStandbys;
+
+  /** That of a real server in a cluster of up to 200. */
+  long heartbeatIntervalNanos = MILLISECONDS.toNanos(83);
+
+  /** If not null, stands for a fetch of the map from a peer's address, and returns its version. */
+  ToLongFunction<String> peerMapVersions;
 
   /** Applies from the next registration on. */
   String rack = "";
@@ -98,7 +105,8 @@ public final class ModelServer {
   private final Map<Long, RangeUpdate> pendingUpdates = new LinkedHashMap<>();
   private RegisterResponse registration = RegisterResponse.getDefaultInstance();
   private LogManifest pendingLog;
-  private long mapVersion;
+  private volatile long mapVersion;
+  private long pendingMapVersion;
   private long sequence;
   private long nextFileId;
   private long heartbeatCount;
@@ -247,7 +255,9 @@ public final class ModelServer {
     WatchRequest request =
         WatchRequest.newBuilder()
             .setLogId(getLogId())
-            .setMapVersion(mapVersion)
+            .setMapVersion(Math.max(mapVersion, pendingMapVersion))
+            .setPendingMap(pendingMapVersion > 0)
+            .setAcceptsReferral(peerMapVersions != null)
             .setAssignmentTag(tag)
             .setWaitMillis(WATCH_WAIT_MILLIS)
             .setHighestMetadataVersion(highestVersion)
@@ -258,7 +268,7 @@ public final class ModelServer {
         CALL_TIMEOUT.plusMillis(WATCH_WAIT_MILLIS),
         response -> {
           recordVersion(response.getMetadataVersion());
-          mapVersion = response.getMap().getVersion();
+          recordMapProgress(response);
           mapListener.accept(response.getMap());
           if (response.getLogClosed()) {
             register();
@@ -269,6 +279,17 @@ public final class ModelServer {
             watchAssignments(tag);
           }
         });
+  }
+
+  private void recordMapProgress(WatchResponse response) {
+    if (!response.getMapSource().isEmpty()) {
+      pendingMapVersion = peerMapVersions.applyAsLong(response.getMapSource());
+    } else if (peerMapVersions != null && !response.getMap().getComplete()) {
+      pendingMapVersion = response.getMap().getVersion();
+    } else {
+      mapVersion = response.getMap().getVersion();
+      pendingMapVersion = 0;
+    }
   }
 
   private void applyAssignments(AssignmentList list) {
@@ -415,7 +436,7 @@ public final class ModelServer {
       return;
     }
     HeartbeatRequest.Builder request = health.clone().setLogId(logId);
-    if (++heartbeatCount % HEARTBEATS_PER_LOAD_REPORT == 0) {
+    if (++heartbeatCount % (LOAD_REPORT_INTERVAL_NANOS / heartbeatIntervalNanos) == 0) {
       ranges
           .values()
           .forEach(
@@ -433,7 +454,7 @@ public final class ModelServer {
           coordinator.followCaller(heartbeatCaller);
           hintedGarbage.addAll(response.getGarbageFileIdsList());
           lastHeartbeat = response;
-          loop.schedule(HEARTBEAT_INTERVAL_NANOS, () -> sendHeartbeat(logId));
+          loop.schedule(heartbeatIntervalNanos, () -> sendHeartbeat(logId));
         });
   }
 

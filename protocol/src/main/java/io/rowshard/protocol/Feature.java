@@ -39,6 +39,8 @@ public enum Feature {
   FILE_MOVES(ClusterVersion.V2),
   /** One commit splits a range at several keys, and assigns the parts to several servers. */
   MULTIWAY_SPLITS(ClusterVersion.V2),
+  /** Without a coordinator, a few servers relay the confirmations of all leases. */
+  LEASE_RELAYS(ClusterVersion.V2),
   /** Settings in the metadata override those of the nodes. */
   CLUSTER_SETTINGS(ClusterVersion.V2),
   /** Redo records have positions, and manifests list change files. */

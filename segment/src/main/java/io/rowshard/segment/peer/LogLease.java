@@ -1,23 +1,26 @@
 package io.rowshard.segment.peer;
 
 import static io.rowshard.protocol.cluster.LogLeases.DURATION_NANOS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
+import io.rowshard.protocol.Feature;
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.LogLeases;
-import io.rowshard.protocol.proto.Empty;
+import io.rowshard.protocol.proto.RelayedConfirmations;
 import io.rowshard.protocol.proto.ServerInfo;
-import io.rowshard.protocol.rpc.RpcException;
-import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.segment.context.SegmentContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,19 +30,40 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The active coordinator renews the lease. In its absence, <em>witnesses</em> on other machines
  * do: with the local one, they must be a majority of the machines, and know of no revocation.
- * {@link LogLeases} has the invariant.
+ * {@link LogLeases} has the invariant. In a large cluster, a few {@linkplain LeaseWitness relays}
+ * collect their confirmations for all owners.
  */
 public final class LogLease {
   private static final Logger LOG = LoggerFactory.getLogger(LogLease.class);
 
+  /** Up to this size, calls between all servers are no more than those through relays. */
+  private static final int MAX_DIRECT_SERVER_COUNT = 16;
+
+  private static final int RELAY_COUNT = 3;
+  private static final long RELAY_INTERVAL_NANOS = DURATION_NANOS / 10;
+  private static final long FAILED_RELAY_NANOS = 3 * DURATION_NANOS;
+
+  /** Relays are asked once this much of the lease remains, which is after a normal election. */
+  private static final long RELAY_REMAINDER_NANOS = DURATION_NANOS * 2 / 3;
+
+  /** If no relay has renewed the lease when this much remains, the owner asks each witness. */
+  private static final long FALLBACK_REMAINDER_NANOS = DURATION_NANOS / 3;
+
   private static final class Witness {
     long expiryNanos = Long.MIN_VALUE;
     boolean isCallPending;
+    boolean isRelayCallPending;
+    long relayRetryNanos = Long.MIN_VALUE;
+
+    void confirmUntil(long newExpiryNanos) {
+      expiryNanos = Math.max(expiryNanos, newExpiryNanos);
+    }
   }
 
   private final SegmentContext context;
   private final Peers peers;
   private final ClusterMap map;
+  private final FeatureGate features;
   private final Int2ObjectMap<Witness> witnessesByServerId = new Int2ObjectOpenHashMap<>();
   private final List<Runnable> renewalListeners = new ArrayList<>();
 
@@ -47,11 +71,13 @@ public final class LogLease {
   private boolean isEnforced;
 
   private long expiryNanos = Long.MIN_VALUE;
+  private long nextRelayNanos = Long.MIN_VALUE;
 
-  public LogLease(SegmentContext context, Peers peers, ClusterMap map) {
+  public LogLease(SegmentContext context, Peers peers, ClusterMap map, FeatureGate features) {
     this.context = context;
     this.peers = peers;
     this.map = map;
+    this.features = features;
   }
 
   public boolean isExpired() {
@@ -79,14 +105,26 @@ public final class LogLease {
     }
   }
 
-  /** Asks the witnesses once half of the lease has passed. Call this periodically. */
+  /** Asks the relays or the witnesses if the lease needs a renewal. Call this periodically. */
   public void requestConfirmations(int localServerId) {
     long nowNanos = context.getNowNanos();
-    long minExpiryNanos = nowNanos + DURATION_NANOS / 2;
     ServerInfo local = map.getServer(localServerId);
-    if (!isEnforced || expiryNanos > minExpiryNanos || local == null) {
+    if (!isEnforced || expiryNanos > nowNanos + RELAY_REMAINDER_NANOS || local == null) {
       return;
     }
+    boolean usesRelays =
+        features.isEnabled(Feature.LEASE_RELAYS)
+            && map.getServers().size() > MAX_DIRECT_SERVER_COUNT;
+    if (usesRelays && nowNanos >= nextRelayNanos) {
+      askRelays(local, nowNanos);
+    }
+    long minExpiryNanos = nowNanos + DURATION_NANOS / 2;
+    if (expiryNanos <= (usesRelays ? nowNanos + FALLBACK_REMAINDER_NANOS : minExpiryNanos)) {
+      askWitnesses(local, nowNanos, minExpiryNanos);
+    }
+  }
+
+  private void askWitnesses(ServerInfo local, long nowNanos, long minExpiryNanos) {
     for (int serverId : Iterables.concat(chooseWitnessIds(local))) {
       Witness witness = getWitness(serverId);
       if (!witness.isCallPending && witness.expiryNanos <= minExpiryNanos) {
@@ -98,7 +136,7 @@ public final class LogLease {
             local,
             confirmed -> {
               witness.isCallPending = false;
-              witness.expiryNanos = nowNanos + DURATION_NANOS;
+              witness.confirmUntil(nowNanos + DURATION_NANOS);
               extendUntil(computeQuorumExpiryNanos(chooseWitnessIds(local)));
             },
             failure -> witness.isCallPending = false);
@@ -106,19 +144,56 @@ public final class LogLease {
     }
   }
 
-  /**
-   * Serves as a witness. {@code caller} is the caller's entry in its own map. A process without a
-   * map refuses, because its predecessor may have applied a revocation.
-   */
-  public CompletableFuture<Empty> confirmMembership(ServerInfo caller) throws RpcException {
-    ServerInfo entry = map.getServer(caller.getServerId());
-    if (entry == null || entry.getMapVersion() > caller.getMapVersion()) {
-      throw new RpcException(
-          Code.UNAVAILABLE,
-          "server_id=%d is not in the map, or has changed since map_version=%d"
-              .formatted(caller.getServerId(), caller.getMapVersion()));
+  private void askRelays(ServerInfo local, long nowNanos) {
+    nextRelayNanos = nowNanos + RELAY_INTERVAL_NANOS;
+    for (int serverId : chooseRelayIds(nowNanos)) {
+      Witness relay = getWitness(serverId);
+      if (!relay.isRelayCallPending) {
+        relay.isRelayCallPending = true;
+        peers.call(
+            serverId,
+            Peers.Traffic.INTERACTIVE,
+            SegmentMethods.RELAY_CONFIRMATIONS,
+            local,
+            confirmations -> {
+              relay.isRelayCallPending = false;
+              applyConfirmations(confirmations, nowNanos);
+              extendUntil(computeQuorumExpiryNanos(chooseWitnessIds(local)));
+            },
+            failure -> {
+              relay.isRelayCallPending = false;
+              relay.relayRetryNanos = context.getNowNanos() + FAILED_RELAY_NANOS;
+            });
+      }
     }
-    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  private void applyConfirmations(RelayedConfirmations confirmations, long requestNanos) {
+    int count =
+        Math.min(confirmations.getServerIdsCount(), confirmations.getRemainingMillisCount());
+    for (int index = 0; index < count; index++) {
+      long remainingNanos = MILLISECONDS.toNanos(confirmations.getRemainingMillis(index));
+      getWitness(confirmations.getServerIds(index))
+          .confirmUntil(requestNanos + Math.min(remainingNanos, DURATION_NANOS));
+    }
+  }
+
+  /** All owners choose in one order, so that they share their relays. Racks differ if they can. */
+  private List<Integer> chooseRelayIds(long nowNanos) {
+    List<ServerInfo> servers =
+        map.getServers().stream()
+            .filter(
+                server ->
+                    server.getLive()
+                        && getWitness(server.getServerId()).relayRetryNanos <= nowNanos)
+            .toList();
+    Set<String> racks = new HashSet<>();
+    return Stream.concat(
+            servers.stream().filter(server -> racks.add(server.getRack())), servers.stream())
+        .map(ServerInfo::getServerId)
+        .distinct()
+        .limit(RELAY_COUNT)
+        .toList();
   }
 
   /**

@@ -4,6 +4,8 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.ChangedServers;
+import io.rowshard.protocol.proto.ChangedServersRequest;
 import io.rowshard.protocol.proto.CreateSegmentRequest;
 import io.rowshard.protocol.proto.Empty;
 import io.rowshard.protocol.proto.FenceRequest;
@@ -11,6 +13,7 @@ import io.rowshard.protocol.proto.FenceResponse;
 import io.rowshard.protocol.proto.FileRequest;
 import io.rowshard.protocol.proto.ReadRunRequest;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
+import io.rowshard.protocol.proto.RelayedConfirmations;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.Codec;
 import io.rowshard.protocol.rpc.Method;
@@ -64,6 +67,19 @@ public final class SegmentMethods {
   /** Succeeds unless the callee's map shows that the calling server has lost its log. */
   public static final Method<ServerInfo, Empty> CONFIRM_MEMBERSHIP =
       defineMethod(82, "ConfirmMembership", ServerInfo.parser(), EMPTY);
+
+  /** A relay's call that stands for {@link #CONFIRM_MEMBERSHIP} calls of all other servers. */
+  public static final Method<ChangedServersRequest, ChangedServers> LIST_CHANGED_SERVERS =
+      defineMethod(
+          94,
+          "ListChangedServers",
+          ChangedServersRequest.parser(),
+          Codec.of(ChangedServers.parser()));
+
+  /** As {@link #CONFIRM_MEMBERSHIP}, for all witnesses that have recently answered the callee. */
+  public static final Method<ServerInfo, RelayedConfirmations> RELAY_CONFIRMATIONS =
+      defineMethod(
+          95, "RelayConfirmations", ServerInfo.parser(), Codec.of(RelayedConfirmations.parser()));
 
   private SegmentMethods() {}
 

@@ -20,6 +20,8 @@ enum InjectedBug {
   REPLY_BEFORE_COMMIT,
   NO_FENCE,
   APPEND_AFTER_FINAL_RECORD,
+  /** A relay of leases ignores which servers have changed in a witness's map. */
+  RELAY_IGNORES_REVOCATIONS,
   NO_FENCE_WAIT,
   FENCED_LSN_NOT_RECORDED,
   ONLY_FIRST_LOG_FENCED,
@@ -187,6 +189,8 @@ enum InjectedBug {
               "server.write.WriteCall", "finishPart", "holdForAllRecords", "$1.onCommit();");
       case NO_FENCE -> replaceBody("segment.replica.LogAppender", "fence", "{}");
       case APPEND_AFTER_FINAL_RECORD -> replaceBody("segment.replica.LogAppender", "stop", "{}");
+      case RELAY_IGNORES_REVOCATIONS ->
+          replaceUses("segment.peer.LeaseWitness", "relayConfirmations", "contains", "$_ = false;");
       case NO_FENCE_WAIT ->
           replaceUses("server.range.Range", "acceptsPendingRecords", "isFenced", "$_ = true;");
       case FENCED_LSN_NOT_RECORDED ->

@@ -176,6 +176,8 @@ final class InjectedBugTest {
       case CAPPED_LOG_NEEDS_EVIDENCE ->
           new ScenarioTest(
               replay, "restartAfterTheLossOfAServerNeedsNoOperator", "the write after the restart");
+      case RELAY_IGNORES_REVOCATIONS ->
+          new ScenarioTest(LeaseRelayScenarioTest.class, "relayWithAnOldMapRenewsNoRevokedLease");
       case NO_FENCE_WAIT, ONLY_FIRST_LOG_FENCED ->
           new ScenarioTest(pending, "lastLogOfTheChainIsFenced");
       case CHANGES_SERVED_WITHOUT_BARRIER ->
