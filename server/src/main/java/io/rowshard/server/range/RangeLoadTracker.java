@@ -1,5 +1,6 @@
 package io.rowshard.server.range;
 
+import com.google.common.primitives.Doubles;
 import io.rowshard.protocol.client.MutationView;
 
 /** Measures one range's request rates. */
@@ -23,9 +24,16 @@ public final class RangeLoadTracker {
     readCount++;
   }
 
-  public void endWindow(double windowSeconds) {
-    rowsPerSecond = rowCount / windowSeconds;
-    bytesPerSecond = byteCount / windowSeconds;
+  /**
+   * Ends a window. The write rates cover only the range's {@code openSeconds}, or a new part of a
+   * split would look idle to the balancer.
+   */
+  public void endWindow(double windowSeconds, double openSeconds) {
+    double writeSeconds =
+        Doubles.constrainToRange(
+            openSeconds, windowSeconds / LoadSplitDetector.MAX_PERIOD_STEP_COUNT, windowSeconds);
+    rowsPerSecond = rowCount / writeSeconds;
+    bytesPerSecond = byteCount / writeSeconds;
     readsPerSecond = readCount / windowSeconds;
     rowCount = 0;
     byteCount = 0;

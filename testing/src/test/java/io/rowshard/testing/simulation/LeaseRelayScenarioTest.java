@@ -80,7 +80,6 @@ final class LeaseRelayScenarioTest {
 
     writeWithoutCoordinators();
 
-    System.out.println("RELAYCALLS " + countRelayCalls());
     assertThat(countDirectCalls()).isZero();
     assertThat(countRelayCalls()).isBetween(1, 4 * SERVER_COUNT * OUTAGE_SECONDS);
   }
@@ -91,7 +90,6 @@ final class LeaseRelayScenarioTest {
 
     writeWithoutCoordinators();
 
-    System.out.println("DIRECTCALLS " + countDirectCalls());
     assertThat(countRelayCalls()).isZero();
   }
 
