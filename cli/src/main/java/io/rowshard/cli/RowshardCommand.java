@@ -10,6 +10,7 @@ import io.rowshard.benchmark.BenchCommand;
 import io.rowshard.cli.admin.BackupCommand;
 import io.rowshard.cli.admin.ConfigCommand;
 import io.rowshard.cli.admin.ConfirmTimeCommand;
+import io.rowshard.cli.admin.QuotaCommand;
 import io.rowshard.cli.admin.RangeCommand;
 import io.rowshard.cli.admin.ReplicaCommands;
 import io.rowshard.cli.admin.ServerStateCommands;
@@ -78,6 +79,7 @@ public final class RowshardCommand {
           TableCommand.class,
           RangeCommand.class,
           StreamCommand.class,
+          QuotaCommand.class,
           SnapshotCommand.class,
           BackupCommand.class,
           ConfigCommand.class,

@@ -60,6 +60,18 @@ public interface Admin {
   /** Ends the table's change stream and deletes its changes. Its cursors become invalid. */
   void disableChangeStream(String table);
 
+  /**
+   * Limits the writes to {@code table} in the whole cluster, or replaces its limit. Faster writers
+   * wait in {@link RowshardClient#write}. Needs role admin.
+   */
+  void setQuota(String table, Quota quota);
+
+  /** Removes the table's quota, if it has one. Needs role admin. */
+  void deleteQuota(String table);
+
+  /** Returns the quotas by table name, in name order. It is as current as {@link #listTables}. */
+  Map<String, Quota> listQuotas();
+
   /** Deletes a table and its data. */
   void dropTable(String table);
 

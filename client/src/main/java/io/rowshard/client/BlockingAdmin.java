@@ -52,6 +52,21 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public void setQuota(String table, Quota quota) {
+    Blocking.await(admin.setQuota(table, quota));
+  }
+
+  @Override
+  public void deleteQuota(String table) {
+    Blocking.await(admin.deleteQuota(table));
+  }
+
+  @Override
+  public Map<String, Quota> listQuotas() {
+    return Blocking.await(admin.listQuotas());
+  }
+
+  @Override
   public void disableChangeStream(String table) {
     Blocking.await(admin.disableChangeStream(table));
   }

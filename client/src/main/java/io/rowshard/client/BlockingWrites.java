@@ -42,7 +42,7 @@ final class BlockingWrites {
     CompletableFuture<WriteResult> result =
         core.addWrite(owner, mutation, /* mayExceedCapacity= */ true, expiryNanos);
     try {
-      CompletableFuture<Void> writable = core.whenWritable();
+      CompletableFuture<Void> writable = core.whenWritable(mutation.getTable());
       if (!writable.isDone() || dispatcher.isBacklogged()) {
         awaitCapacity(writable, expiryNanos);
       }

@@ -43,6 +43,8 @@ public enum Feature {
   LEASE_RELAYS(ClusterVersion.V2),
   /** Settings in the metadata override those of the nodes. */
   CLUSTER_SETTINGS(ClusterVersion.V2),
+  /** A table's entry has a quota, which servers enforce. */
+  QUOTAS(ClusterVersion.V2),
   /** Redo records have positions, and manifests list change files. */
   CHANGE_STREAMS(ClusterVersion.V2);
 

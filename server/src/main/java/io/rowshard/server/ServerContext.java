@@ -9,6 +9,7 @@ import io.rowshard.protocol.config.ClusterSettings;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.server.admission.Admission;
+import io.rowshard.server.admission.Quotas;
 import io.rowshard.server.backup.TransferLimiter;
 import io.rowshard.server.cluster.CoordinatorClient;
 import io.rowshard.server.cluster.IdentityFile;
@@ -36,6 +37,7 @@ public record ServerContext(
     IdentityFile identity,
     LongSupplier certificateExpiryMillis,
     Admission admission,
+    Quotas quotas,
     TransferLimiter transferLimiter,
     ServerMetrics metrics,
     LoadMonitor loadMonitor) {

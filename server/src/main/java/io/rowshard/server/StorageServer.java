@@ -20,6 +20,7 @@ import io.rowshard.runtime.Network;
 import io.rowshard.segment.Segments;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.MemoryBudget;
+import io.rowshard.server.admission.Quotas;
 import io.rowshard.server.backup.TransferLimiter;
 import io.rowshard.server.cluster.CoordinatorClient;
 import io.rowshard.server.cluster.DirectoryOwner;
@@ -117,6 +118,7 @@ public final class StorageServer {
             identity,
             () -> network.getCertificateExpiryMillis().orElse(Long.MAX_VALUE),
             new Admission(loop, budget, config.timeSliceNanos()),
+            new Quotas(loop, map, registry),
             new TransferLimiter(budget.responses()),
             metrics,
             new LoadMonitor(registry, map, delays, incarnation));
@@ -159,7 +161,8 @@ public final class StorageServer {
     StorageServer server = new StorageServer(context, membership);
 
     clientRpc.register(Methods.WRITE, server::handleWrite);
-    CreditService credits = new CreditService(loop, map, context.admission(), membership::getHost);
+    CreditService credits =
+        new CreditService(loop, map, context.admission(), context.quotas(), membership::getHost);
     clientRpc.register(Methods.REQUEST_CREDIT, credits::handleRequest);
     clientRpc.register(
         Methods.ACKNOWLEDGE,

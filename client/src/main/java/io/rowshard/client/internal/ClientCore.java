@@ -149,6 +149,12 @@ public final class ClientCore {
     return pipeline.getBuffer().whenWritable();
   }
 
+  /** Like {@link #whenWritable()}, but also waits while writes are ahead of the table's quota. */
+  public CompletableFuture<Void> whenWritable(String table) {
+    CompletableFuture<Void> tableWait = pipeline.getBuffer().getTableBacklogs().findWait(table);
+    return tableWait == null ? whenWritable() : tableWait.thenCompose(unused -> whenWritable());
+  }
+
   /** Adds to {@link ClientMetrics#getBlockedTimeNanos}. */
   public void recordBlockedTime(long blockedNanos) {
     context.counters().blockedTimeNanos.addAndGet(blockedNanos);

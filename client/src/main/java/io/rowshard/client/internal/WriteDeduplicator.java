@@ -149,9 +149,13 @@ public final class WriteDeduplicator {
       return write;
     }
     return admission == WriteBuffer.Admission.FULL
-        ? refuseWrite(
-            mutation, batch, ErrorCode.BUFFER_FULL, "buffer_bytes=" + bufferBytes + " is full")
+        ? refuseWrite(mutation, batch, ErrorCode.BUFFER_FULL, describeFullBuffer(mutation))
         : refuseWrite(mutation, batch, ErrorCode.CLIENT_CLOSED, "the client is closed");
+  }
+
+  private String describeFullBuffer(Mutation mutation) {
+    String limit = buffer.getTableBacklogs().describeLimit(mutation.getTable());
+    return limit != null ? limit : "buffer_bytes=" + bufferBytes + " is full";
   }
 
   /** Fails a write that is not buffered, and runs the failure listener on this thread. */

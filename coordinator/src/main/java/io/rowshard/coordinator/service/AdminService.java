@@ -294,6 +294,8 @@ public final class AdminService {
       }
       case SET_GRANT ->
           metadata.applyOnce(id, () -> tables.setGrant(request.getSetGrant(), baseVersion));
+      case SET_QUOTA ->
+          metadata.applyOnce(id, () -> tables.setQuota(request.getSetQuota(), baseVersion));
       case SET_CHANGE_STREAM -> {
         AdminRequest.SetChangeStream change = request.getSetChangeStream();
         metadata.applyOnce(

@@ -114,6 +114,9 @@ final class ConditionalTableChanges {
             .setOptions(table.getInfo().getOptions())
             .addAllColumnFences(table.getInfo().getColumnFencesList())
             .setUnpublished(true);
+    if (table.getInfo().hasQuota()) {
+      info.setQuota(table.getInfo().getQuota());
+    }
     TableCommands.setSchema(info, change.getSchema(), change.getColumnPrefixesList());
     List<ByteString> splitKeys = change.getPreservesSplits() ? listSplitKeys(table) : List.of();
     tables.dropTable(table);

@@ -9,6 +9,7 @@ import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
 import io.rowshard.coordinator.replica.ReplicaService;
@@ -47,6 +48,7 @@ public final class MembershipService {
   private final ServerAdmissions admissions;
   private final Supplier<List<Integer>> slowServerIds;
   private final ChangeStreams changeStreams;
+  private final QuotaAllocator quotas;
 
   public MembershipService(
       Metadata metadata,
@@ -60,6 +62,7 @@ public final class MembershipService {
       Supplier<List<Integer>> slowServerIds,
       ChangeStreams changeStreams) {
     this.changeStreams = changeStreams;
+    quotas = new QuotaAllocator(this::hasQuota, logId -> metadata.getOpenLog(logId) != null);
     this.metadata = metadata;
     this.committer = committer;
     this.assigner = assigner;
@@ -195,6 +198,8 @@ public final class MembershipService {
     if (request.getDiskFull() != server.info.getDiskFull()) {
       metadata.putServer(server.info.toBuilder().setDiskFull(request.getDiskFull()));
     }
+    response.putAllQuotaShares(
+        quotas.allocateShares(request.getLogId(), request.getQuotaDemandsMap()));
     expiryTime.addTimes(response, log);
     response.setTick(changeStreams.getCommittedTick());
     response.setTickTermId(metadata.getTickTerms().getLastTermId());
@@ -210,6 +215,11 @@ public final class MembershipService {
             .setMetadataVersion(
                 response.getGarbageFileIdsCount() == 0 ? 0 : committer.getCommittedVersion())
             .build());
+  }
+
+  private boolean hasQuota(int tableId) {
+    Table table = metadata.getTable(tableId);
+    return table != null && table.getInfo().hasQuota();
   }
 
   private long computeMeanStoredBytes() {

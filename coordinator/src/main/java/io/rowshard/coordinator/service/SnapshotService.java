@@ -196,6 +196,7 @@ public final class SnapshotService {
               .setOriginTableId(TableOrigins.getOriginTableId(source.getInfo()))
               .clearPurgeVersion()
               .clearChangeStream()
+              .clearQuota()
               .clearMinWriteVersion()
               .clearColumnFences()
               .addExpiryPauses(

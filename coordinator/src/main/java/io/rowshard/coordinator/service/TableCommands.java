@@ -11,10 +11,12 @@ import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.cluster.TableOrigins;
+import io.rowshard.protocol.cluster.WriteQuotas;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableInfoOrBuilder;
 import io.rowshard.protocol.proto.TableOptions;
+import io.rowshard.protocol.proto.WriteQuota;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import java.util.List;
@@ -232,6 +234,22 @@ final class TableCommands {
             .addAllBlindWriters(setMembership(options.getBlindWritersList(), name, isBlind)));
   }
 
+  void setQuota(AdminRequest.SetQuota command, long baseVersion) throws RpcException {
+    metadata.getClusterVersion().checkEnabled(Feature.QUOTAS);
+    Table table = getLiveTable(command.getTableId());
+    TableInfo.Builder info = table.getInfo().toBuilder().clearQuota();
+    if (command.hasQuota()) {
+      WriteQuota quota = command.getQuota();
+      requireValid(
+          WriteQuotas.isValid(quota),
+          "one of rows_per_second=%d and bytes_per_second=%d must be positive, and the other 0"
+              .formatted(quota.getRowsPerSecond(), quota.getBytesPerSecond()));
+      info.setQuota(quota);
+    }
+    requireUnchanged(table.getInfo().getMapVersion(), baseVersion);
+    metadata.putTable(table.record.toBuilder().setTable(info));
+  }
+
   private static Set<String> setMembership(List<String> names, String name, boolean member) {
     Set<String> result = new TreeSet<>(names);
     if (member) {
@@ -356,6 +374,7 @@ final class TableCommands {
                     .clearSchema()
                     .clearColumnPrefixes()
                     .clearChangeStream()
+                    .clearQuota()
                     .clearUnpublished()
                     .setDropped(true)));
     List.copyOf(table.ranges).forEach(assigner::deleteRange);

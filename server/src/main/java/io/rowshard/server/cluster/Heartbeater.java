@@ -15,6 +15,7 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.server.ServerMetrics;
+import io.rowshard.server.admission.Quotas;
 import io.rowshard.server.load.DelayMonitor;
 import io.rowshard.server.range.Range;
 import io.rowshard.storage.StorageEngine;
@@ -35,6 +36,7 @@ public final class Heartbeater {
   private final LongSupplier certificateExpiryMillis;
   private final ServerMetrics metrics;
   private final DelayMonitor delays;
+  private final Quotas quotas;
   private final DiskProbe diskProbe;
   private final int serverId;
   private final int logId;
@@ -64,6 +66,7 @@ public final class Heartbeater {
       LongSupplier certificateExpiryMillis,
       ServerMetrics metrics,
       DelayMonitor delays,
+      Quotas quotas,
       int serverId,
       int logId,
       SegmentService.Writer files,
@@ -78,6 +81,7 @@ public final class Heartbeater {
     this.certificateExpiryMillis = certificateExpiryMillis;
     this.metrics = metrics;
     this.delays = delays;
+    this.quotas = quotas;
     this.diskProbe = new DiskProbe(loop, identity);
     this.serverId = serverId;
     this.logId = logId;
@@ -123,6 +127,7 @@ public final class Heartbeater {
             .setRepairBacklogRunCount(engine.getRepairBacklogRunCount())
             .setCompactionBacklogBytes(engine.getCompactionBacklogBytes())
             .setPurging(isPurging)
+            .putAllQuotaDemands(quotas.takeDemands())
             .setRowsPerSecond(
                 (float) ((rowCount - lastRowCount) * 1e9 / Math.max(1, nowNanos - lastSendNanos)));
     if (load != null) {
@@ -151,6 +156,7 @@ public final class Heartbeater {
     metadataPressure = response.getMetadataPressure();
     meanStoredBytes = response.getMeanStoredBytes();
     engine.setRunBudget(response.getRunBudget());
+    quotas.setShares(response.getQuotaSharesMap());
     garbageCollector.deleteFiles(response.getGarbageFileIdsList(), response.getMetadataVersion());
   }
 

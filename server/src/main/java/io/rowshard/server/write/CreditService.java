@@ -8,7 +8,9 @@ import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.CreditRequest;
 import io.rowshard.protocol.proto.CreditResponse;
+import io.rowshard.protocol.proto.QuotaAllowance;
 import io.rowshard.protocol.proto.RangeRoute;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
@@ -17,11 +19,15 @@ import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.ClientAccount;
 import io.rowshard.server.admission.CreditPool;
 import io.rowshard.server.admission.HeldRequest;
+import io.rowshard.server.admission.Quotas;
+import io.rowshard.server.admission.TableThrottle;
+import io.rowshard.server.range.Grants;
 import io.rowshard.server.range.RangeWaiters;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -29,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a client when to send rows that are refused or exceed its window. A request first waits
- * until one of its ranges takes writes, and then for a credit of the {@link CreditPool}.
+ * until one of its ranges takes writes and has quota, and then for a credit of the {@link
+ * CreditPool}.
  */
 public final class CreditService {
   /** The ranges of the server's current log. */
@@ -58,6 +65,7 @@ public final class CreditService {
   private final ClusterMap map;
   private final Admission admission;
   private final CreditPool credits;
+  private final Quotas quotas;
   private final Supplier<@Nullable Owner> ownerSupplier;
 
   /** Not iterated. */
@@ -70,10 +78,12 @@ public final class CreditService {
       EventLoop loop,
       ClusterMap map,
       Admission admission,
+      Quotas quotas,
       Supplier<@Nullable Owner> ownerSupplier) {
     this.loop = loop;
     this.map = map;
     this.admission = admission;
+    this.quotas = quotas;
     this.ownerSupplier = ownerSupplier;
     credits = admission.getCredits();
     rangeWaiters =
@@ -143,6 +153,17 @@ public final class CreditService {
         : RangeStatus.PENDING;
   }
 
+  /** A client's turn can come after it has replaced the request with which it queued. */
+  private Runnable createResumer(ClientAccount client) {
+    return () -> {
+      Call call = callsByClient.get(client);
+      if (call != null) {
+        call.stopWatchingRanges();
+        call.advance();
+      }
+    };
+  }
+
   /** One unanswered request. */
   private final class Call {
     private final ClientAccount client;
@@ -151,6 +172,9 @@ public final class CreditService {
 
     /** The pending ranges whose rows are older than those of all writable ones. */
     private final List<RangeKey> watchedRanges = new ArrayList<>();
+
+    /** By table ID, for the tables whose quota is short. */
+    private final Map<Integer, QuotaAllowance> allowances = new LinkedHashMap<>();
 
     private final int requestedBytes;
     private final long[] firstRowNanos;
@@ -173,6 +197,7 @@ public final class CreditService {
     }
 
     void advance() {
+      allowances.clear();
       long oldestRowNanos = Long.MAX_VALUE;
       IntList pendingIndexes = new IntArrayList();
       for (int index = 0; index < ranges.size(); index++) {
@@ -181,10 +206,10 @@ public final class CreditService {
           respond(0);
           return;
         }
-        if (status == RangeStatus.WRITABLE) {
-          oldestRowNanos = Math.min(oldestRowNanos, firstRowNanos[index]);
-        } else {
+        if (status == RangeStatus.PENDING) {
           pendingIndexes.add(index);
+        } else if (findQuotaRefusal(ranges.get(index)) == null) {
+          oldestRowNanos = Math.min(oldestRowNanos, firstRowNanos[index]);
         }
       }
       if (waiter != null) {
@@ -210,6 +235,29 @@ public final class CreditService {
       }
     }
 
+    /** Queues the client for the quota of the range's table, unless it may write the table. */
+    private @Nullable Refusal findQuotaRefusal(RangeKey range) {
+      RangeRoute route = map.findRoute(range.rangeId());
+      TableInfo table = route == null ? null : map.getTable(route.getTableId());
+      if (table == null
+          || !table.hasQuota()
+          || Grants.findWriteDenial(responder.getCaller(), table) != null) {
+        return null;
+      }
+      TableThrottle throttle = requireNonNull(quotas.findThrottle(table));
+      QuotaAllowance allowance = allowances.get(table.getTableId());
+      if (allowance == null) {
+        Long amount = throttle.requestAllowance(client, requestedBytes, createResumer(client));
+        if (amount == null) {
+          return null;
+        }
+        allowance =
+            QuotaAllowance.newBuilder().setQuota(table.getQuota()).setAmount(amount).build();
+        allowances.put(table.getTableId(), allowance);
+      }
+      return allowance.getAmount() > 0 ? null : Refusal.retryLater(throttle.getReason());
+    }
+
     private void stopWatchingRanges() {
       watchedRanges.forEach(range -> rangeWaiters.removeWaiter(range, this));
       watchedRanges.clear();
@@ -227,6 +275,9 @@ public final class CreditService {
         RangeKey range = ranges.get(index);
         Refusal refusal = findRefusal(range, responder.getCaller());
         if (refusal == null) {
+          refusal = findQuotaRefusal(range);
+        }
+        if (refusal == null) {
           continue;
         }
         if (refusal.outcome() != WriteOutcome.WRONG_OWNER) {
@@ -240,7 +291,7 @@ public final class CreditService {
           entry.setEpoch(redirect.epoch()).setServerId(redirect.serverId());
         }
       }
-      finish(response.build());
+      finish(response.putAllAllowances(allowances).build());
     }
 
     void finish(CreditResponse response) {

@@ -34,6 +34,7 @@ import io.rowshard.server.FakeStore;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.MemoryBudget;
+import io.rowshard.server.admission.Quotas;
 import io.rowshard.server.load.DelayMonitor;
 import io.rowshard.server.load.LoadMonitor;
 import io.rowshard.server.range.Range;
@@ -114,6 +115,7 @@ final class WriteProcessorTest {
                 groups,
                 flusher,
                 writeAdmission,
+                new Quotas(loop, map, new SimpleMeterRegistry()),
                 (mutation, table, redo) -> redo.writeLong(mutation.getSequence()),
                 table -> 0,
                 () -> false,

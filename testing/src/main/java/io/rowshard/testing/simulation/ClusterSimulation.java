@@ -26,6 +26,7 @@ import io.rowshard.testing.simulation.workload.ExpiryWorkload;
 import io.rowshard.testing.simulation.workload.MixedRowWorkload;
 import io.rowshard.testing.simulation.workload.OverflowWorkload;
 import io.rowshard.testing.simulation.workload.PurgeWorkload;
+import io.rowshard.testing.simulation.workload.QuotaWorkload;
 import io.rowshard.testing.simulation.workload.RecreationWorkload;
 import io.rowshard.testing.simulation.workload.SelectionWorkload;
 import io.rowshard.testing.simulation.workload.SnapshotWorkload;
@@ -268,6 +269,7 @@ public final class ClusterSimulation {
                 new OverflowWorkload(context, finalReader),
                 new MixedRowWorkload(context, finalReader),
                 new SelectionWorkload(context),
+                new QuotaWorkload(context),
                 new SnapshotWorkload(context),
                 new PurgeWorkload(
                     context,

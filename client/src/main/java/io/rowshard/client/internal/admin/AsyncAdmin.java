@@ -12,6 +12,7 @@ import io.rowshard.client.ErrorCode;
 import io.rowshard.client.NodeMetrics;
 import io.rowshard.client.Permission;
 import io.rowshard.client.PurgeResult;
+import io.rowshard.client.Quota;
 import io.rowshard.client.RangeDescription;
 import io.rowshard.client.RangeLocation;
 import io.rowshard.client.RestoreOption;
@@ -231,6 +232,45 @@ public final class AsyncAdmin {
                     AdminRequest.SetChangeStream.newBuilder()
                         .setTableId(info.getTableId())
                         .setRetentionMillis(retentionMillis.applyAsLong(info))));
+  }
+
+  public CompletableFuture<Void> setQuota(String table, Quota quota) {
+    AdminRequest.SetQuota.Builder command = AdminRequest.SetQuota.newBuilder();
+    command
+        .getQuotaBuilder()
+        .setRowsPerSecond(quota.rowsPerSecond())
+        .setBytesPerSecond(quota.bytesPerSecond());
+    return changeQuota("setQuota", table, command);
+  }
+
+  public CompletableFuture<Void> deleteQuota(String table) {
+    return changeQuota("deleteQuota", table, AdminRequest.SetQuota.newBuilder());
+  }
+
+  private CompletableFuture<Void> changeQuota(
+      String verb, String table, AdminRequest.SetQuota.Builder command) {
+    return changeTable(
+        verb,
+        table,
+        info -> AdminRequest.newBuilder().setSetQuota(command.setTableId(info.getTableId())));
+  }
+
+  public CompletableFuture<Map<String, Quota>> listQuotas() {
+    return runOperation(
+        "listQuotas",
+        operation -> operation.refreshTables(() -> operation.complete(getCachedQuotas())));
+  }
+
+  private Map<String, Quota> getCachedQuotas() {
+    Map<String, Quota> quotas = new TreeMap<>();
+    cluster
+        .get()
+        .cache()
+        .getQuotas()
+        .forEach(
+            (table, quota) ->
+                quotas.put(table, new Quota(quota.getRowsPerSecond(), quota.getBytesPerSecond())));
+    return quotas;
   }
 
   public CompletableFuture<Void> dropTable(String table) {

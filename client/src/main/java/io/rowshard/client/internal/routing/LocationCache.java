@@ -1,10 +1,13 @@
 package io.rowshard.client.internal.routing;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.PrunedTables;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.WriteQuota;
 import io.rowshard.runtime.Address;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -28,6 +31,7 @@ public final class LocationCache {
   private final SortedMap<String, TableInfo> tables = new TreeMap<>();
   private final Map<String, TableRoutes> routesByTable = new LinkedHashMap<>();
   private List<Address> liveServers = List.of();
+  private Map<String, WriteQuota> quotas = Map.of();
   private final List<LongConsumer> rangeListeners = new ArrayList<>(2);
   private final BiConsumer<Address, String> ipAddressListener;
 
@@ -49,7 +53,7 @@ public final class LocationCache {
     rangeListeners.add(listener);
   }
 
-  long getVersion() {
+  public long getVersion() {
     return version;
   }
 
@@ -81,6 +85,11 @@ public final class LocationCache {
 
   public Collection<TableInfo> getTables() {
     return tables.values();
+  }
+
+  /** Returns an immutable map by table name. */
+  public Map<String, WriteQuota> getQuotas() {
+    return quotas;
   }
 
   public @Nullable TableRoutes getRoutes(String table) {
@@ -180,6 +189,12 @@ public final class LocationCache {
       } else {
         tables.put(table.getName(), table);
       }
+    }
+    if (!changedTables.isEmpty()) {
+      quotas =
+          ImmutableMap.copyOf(
+              Maps.transformValues(
+                  Maps.filterValues(tables, TableInfo::hasQuota), TableInfo::getQuota));
     }
   }
 

@@ -84,6 +84,9 @@ public final class PendingWrite extends Completion<WriteResult> {
   @Nullable PendingWrite nextInRange;
   @Nullable RangeQueue queue;
 
+  /** Set while the write counts against the limit of a table with a quota. */
+  @Nullable TableBacklog tableBacklog;
+
   /** Neighbors in {@link #getWriterQueue}. */
   @Nullable PendingWrite previousInWriter;
 

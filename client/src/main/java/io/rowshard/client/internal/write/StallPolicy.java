@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.OverflowPolicy;
 import io.rowshard.client.internal.ClientContext;
+import io.rowshard.protocol.proto.WriteQuota;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -37,11 +38,15 @@ final class StallPolicy {
   /** The rows of one server's stalled ranges. */
   final class Share {
     private final ServerQueue server;
+    private long oldestRowNanos = Long.MAX_VALUE;
 
     /** In order of addition. An entry is outdated if its write has finished or left the share. */
     private final ArrayDeque<PendingWrite> writes = new ArrayDeque<>();
 
     private long sizeBytes;
+
+    /** Whether the rows no longer count in their {@link TableBacklog}. */
+    private boolean isLasting;
 
     private Share(ServerQueue server) {
       this.server = server;
@@ -52,8 +57,16 @@ final class StallPolicy {
         writes.remove();
       }
       writes.add(write);
+      oldestRowNanos = Math.min(oldestRowNanos, write.enqueueNanos);
+      exemptIfLasting(write);
       sizeBytes += write.getSizeBytes();
       stalledBytes += write.getSizeBytes();
+    }
+
+    private void exemptIfLasting(PendingWrite write) {
+      if (isLasting && write.tableBacklog != null && contains(write)) {
+        write.tableBacklog.removeWrite(write, /* isSaved= */ false);
+      }
     }
 
     void releaseBytes(long releasedBytes) {
@@ -132,10 +145,36 @@ final class StallPolicy {
     }
     if (range.share != null
         && (progress.lastNanos == nowNanos
+            || range.server.findAllowance(range) != null
             || nowNanos - context.getSendNanos(enqueueNanos) < context.tuning().lateNanos())) {
       range.share.releaseBytes(range.getSizeBytes());
       range.share = null;
     }
+  }
+
+  /** Records that {@code range} waits for {@code quota}, which is backpressure and no stall. */
+  void recordThrottle(RangeQueue range, WriteQuota quota, long nowNanos) {
+    buffer.getTableBacklogs().recordThrottle(range.table, quota, ledger, nowNanos);
+  }
+
+  /**
+   * Lets stalled ranges block the writers of a table with a quota only for about a failover. More
+   * rows than its {@link TableBacklog} admits would miss their deadline behind the quota.
+   *
+   * @return when to call again if a table's backlog stays full
+   */
+  long exemptLastingStalls(long nowNanos) {
+    long nextNanos = Long.MAX_VALUE;
+    for (Share share : shares.values()) {
+      long dueNanos = share.oldestRowNanos + context.deliveryTimeoutNanos() / 4;
+      if (nowNanos < dueNanos) {
+        nextNanos = Math.min(nextNanos, dueNanos);
+      } else if (!share.isLasting) {
+        share.isLasting = true;
+        share.writes.forEach(share::exemptIfLasting);
+      }
+    }
+    return nextNanos;
   }
 
   /** For {@link OverflowPolicy#BLOCK}, admits only what fits whichever server the rows are for. */
@@ -190,6 +229,7 @@ final class StallPolicy {
     PendingWrite head = range.getHead();
     // A full buffer ends the linger.
     if (head != null
+        && range.server.findAllowance(range) == null
         && (context.getSendNanos(head.enqueueNanos) <= cutoffNanos
             || Math.max(head.enqueueNanos, backpressureStartNanos) <= cutoffNanos)) {
       markStalled(range);

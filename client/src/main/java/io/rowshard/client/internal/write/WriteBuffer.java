@@ -26,6 +26,7 @@ public final class WriteBuffer {
   private final ClientContext context;
   private final AtomicLong usedBytes;
   private final Runnable stepTask;
+  private final TableBacklogs tableBacklogs;
 
   /** Written only by the loop. */
   private volatile long capacityBytes;
@@ -46,7 +47,12 @@ public final class WriteBuffer {
     this.context = context;
     this.usedBytes = context.counters().bufferedBytes;
     this.stepTask = stepTask;
+    tableBacklogs = new TableBacklogs(context);
     capacityBytes = context.getInitialBacklogBytes();
+  }
+
+  public TableBacklogs getTableBacklogs() {
+    return tableBacklogs;
   }
 
   /** If this throws, the write was not added. */
@@ -58,13 +64,16 @@ public final class WriteBuffer {
     long newUsedBytes = usedBytes.getPlain() + sizeBytes;
     boolean isFull = newUsedBytes > capacityBytes;
     wasFull |= isFull;
-    boolean isUrgent = isFull || undrainedBytes + sizeBytes >= context.getBatchBytes();
+    TableBacklog backlog = tableBacklogs.find(write.table);
+    boolean isTableFull = backlog != null && backlog.isFull();
+    boolean isUrgent =
+        isFull || isTableFull || undrainedBytes + sizeBytes >= context.getBatchBytes();
     if (!isStepScheduled && (!isDrainDeferred || isUrgent)) {
       context.loop().executeWithin(isUrgent ? 0 : context.getLingerStepNanos(), stepTask);
       isStepScheduled = true;
     }
     Admission admission =
-        isFull && !mayExceedCapacity && newUsedBytes > sizeBytes
+        (isFull || isTableFull) && !mayExceedCapacity && newUsedBytes > sizeBytes
             ? Admission.FULL
             : Admission.ACCEPTED;
     if (admission == Admission.ACCEPTED) {
@@ -72,6 +81,9 @@ public final class WriteBuffer {
       usedBytes.setRelease(newUsedBytes);
       undrainedBytes += sizeBytes;
       append(write);
+      if (backlog != null) {
+        backlog.addWrite(write);
+      }
     }
     return admission;
   }

@@ -81,7 +81,8 @@ final class WriteCall implements DeferrableRequest {
     unknownListBytes += listBytes;
     sizeBytes += WriteRequest.BATCH_HEADER_BYTES + listBytes;
     // A range that refused everything may do so again, so one row probes it.
-    long rangeLimitBytes = queue.isRefusing ? 0 : limitBytes;
+    Allowance allowance = server.findAllowance(queue);
+    long rangeLimitBytes = queue.isRefusing && allowance == null ? 0 : limitBytes;
     long predecessorMillis = 0;
     long queueTimeNanos = 0;
     int retriedCount = 0;
@@ -116,7 +117,12 @@ final class WriteCall implements DeferrableRequest {
       }
       writes.add(write);
       queue.sentCount++;
-      sizeBytes += write.getEncoding().length + (write.hasGuard() ? MutationView.GUARD_BYTES : 0);
+      int rowBytes = write.getEncoding().length + (write.hasGuard() ? MutationView.GUARD_BYTES : 0);
+      sizeBytes += rowBytes;
+      if (allowance != null) {
+        allowance.chargeRow(rowBytes);
+        rangeLimitBytes = allowance.isExhausted() ? 0 : rangeLimitBytes;
+      }
       write.attemptCount++;
       write.unansweredCount++;
       write = write.nextInRange;

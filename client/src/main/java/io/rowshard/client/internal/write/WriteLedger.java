@@ -324,6 +324,9 @@ final class WriteLedger {
     write.next = null;
     hasUnansweredAttempt |= write.unansweredCount > 0;
     releasedBytes += write.getSizeBytes();
+    if (write.tableBacklog != null) {
+      write.tableBacklog.removeWrite(write, /* isSaved= */ write.getDecidedFailure() == null);
+    }
     WriterQueue writerQueue = write.getWriterQueue();
     write.markFinished();
     if (writerQueue != null) {

@@ -8,6 +8,7 @@ import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.FailureLog;
 import io.rowshard.client.internal.health.HealthMonitor;
 import io.rowshard.client.internal.routing.Cluster;
+import io.rowshard.client.internal.routing.LocationCache;
 import io.rowshard.client.internal.routing.Locator;
 import io.rowshard.runtime.StepTimer;
 import java.util.UUID;
@@ -34,6 +35,7 @@ public final class WritePipeline {
 
   // Replaced by each restart.
   private Locator locator;
+  private LocationCache cache;
   private HealthMonitor monitor;
   private StallPolicy stalls;
   private WriteSender sender;
@@ -79,6 +81,7 @@ public final class WritePipeline {
   private void createStages(Cluster cluster, HealthMonitor newMonitor) {
     monitor = newMonitor;
     locator = cluster.locator();
+    cache = cluster.cache();
     stalls = new StallPolicy(context, buffer, ledger);
     sender = new WriteSender(context, cluster, monitor, ledger, stalls, session, this::requestStep);
     router = new WriteRouter(context, cluster, ledger, stalls, sender, this::requestStep);
@@ -131,6 +134,7 @@ public final class WritePipeline {
     }
     isClosed = true;
     buffer.release(ledger.takeReleasedBytes());
+    buffer.getTableBacklogs().close();
     sender.close();
     ledger.finishFlushes();
     timer.close();
@@ -157,16 +161,22 @@ public final class WritePipeline {
     }
     long nowNanos = context.getNowNanos();
     PendingWrite newest = ledger.getNewest();
-    if (buffer.wasFull() && newest != null) {
+    TableBacklogs tableBacklogs = buffer.getTableBacklogs();
+    boolean hasFullTable = tableBacklogs.hasFullBacklog();
+    if ((buffer.wasFull() || hasFullTable) && newest != null) {
       sender.endLingerThrough(newest.sequence);
       timer.runBy(
           stalls.handleFullBuffer(
               sender.getServers(), monitor.getLastPauseEndNanos(nowNanos), nowNanos));
     }
+    if (hasFullTable) {
+      timer.runBy(stalls.exemptLastingStalls(nowNanos));
+    }
     if (!expireWrites(nowNanos) || !stalls.failExcessRows(MAX_FAILURES_PER_STEP)) {
       requestStep();
     }
     stalls.limitBacklogs(sender.getServers(), nowNanos);
+    timer.runBy(tableBacklogs.updateLimits(cache, ledger, nowNanos));
     buffer.release(ledger.takeReleasedBytes());
     monitor.recordBufferChange(nowNanos);
     sender.sendDueRequests(nowNanos);
