@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 final class ProcessOptions {
   private static final Pattern PART = Pattern.compile("(\\d{1,6})/(\\d{1,6})");
 
-  /** Descriptors for jars, selectors and the bookkeeping clients, beyond one for each server. */
+  /** Descriptors for jars, selectors and the bookkeeping clients, beyond each client's sockets. */
   private static final int RESERVED_DESCRIPTOR_COUNT = 1_000;
 
   @Option(
@@ -123,7 +123,8 @@ final class ProcessOptions {
       return 1;
     }
     long available = system.getMaxFileDescriptorCount() - RESERVED_DESCRIPTOR_COUNT;
-    long clientsPerProcess = Math.max(1, available / serverCount - 2);
+    // A client has a TCP socket for each server, and one UDP socket.
+    long clientsPerProcess = Math.max(1, available / (serverCount + 1) - 2);
     return (int) ((clientCount + clientsPerProcess - 1) / clientsPerProcess);
   }
 }

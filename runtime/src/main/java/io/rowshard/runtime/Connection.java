@@ -3,6 +3,8 @@ package io.rowshard.runtime;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** An ordered stream of frames in each direction. Any suffix of either stream may be lost. */
 public interface Connection {
@@ -52,6 +54,14 @@ public interface Connection {
    */
   void send(ByteBuf frame);
 
+  /**
+   * Like {@link #send}, for a request that the peer may defer and then answers with one frame, when
+   * no other frame is expected. Both may travel as datagrams.
+   */
+  default void sendDeferrable(ByteBuf frame) {
+    send(frame);
+  }
+
   /** Sends a keep-alive frame, unless it would wait behind other frames. */
   default void sendKeepAlive() {
     if (getPendingBytes() == 0) {
@@ -80,6 +90,11 @@ public interface Connection {
 
   /** Returns the peer's IP address or host name. Valid once the connection is open. */
   String getPeerHost();
+
+  /** Returns where the peer would receive datagrams, or null. Valid once the connection is open. */
+  default @Nullable InetSocketAddress getPeerSocketAddress() {
+    return null;
+  }
 
   /** Closes the connection. Its handler receives no further event. */
   void close();

@@ -85,6 +85,10 @@ final class IoLoop extends SingleThreadIoEventLoop {
     }
   }
 
+  void reportFailure(Throwable failure) {
+    failureHandler.accept(failure);
+  }
+
   /** Netty only logs an error and ends its thread, so the process would continue without I/O. */
   @Override
   protected void run() {

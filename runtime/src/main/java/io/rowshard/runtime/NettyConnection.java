@@ -204,6 +204,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public @Nullable InetSocketAddress getPeerSocketAddress() {
+    return channel != null && channel.remoteAddress() instanceof InetSocketAddress address
+        ? address
+        : null;
+  }
+
+  @Override
   public PeerIdentity getPeerIdentity() {
     return peerIdentity;
   }

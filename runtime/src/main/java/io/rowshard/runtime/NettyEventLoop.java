@@ -33,7 +33,7 @@ final class NettyEventLoop implements EventLoop {
   private final String threadName;
   private final IoLoop ioLoop;
   private final TimerSlots timerSlots;
-  private final List<SocketRelay> relays = new ArrayList<>();
+  private final List<NettyEventLoop> relayLoops = new ArrayList<>();
   private final Consumer<Throwable> abortHandler;
   private final Map<Pool, WorkerPool> pools = new EnumMap<>(Pool.class);
   private final WorkerPool resolverPool;
@@ -89,8 +89,15 @@ final class NettyEventLoop implements EventLoop {
   /** Starts a relay that ends with this loop. Call this on the loop. */
   SocketRelay startRelay() {
     SocketRelay relay = new SocketRelay(threadName + "-relay", this);
-    relays.add(relay);
+    relayLoops.add(relay.getLoop());
     return relay;
+  }
+
+  /** Starts a loop for a UDP socket, which ends with this loop. Call this on the loop. */
+  NettyEventLoop startDatagramLoop() {
+    NettyEventLoop loop = new NettyEventLoop(threadName + "-relay-udp", this::abort);
+    relayLoops.add(loop);
+    return loop;
   }
 
   IoLoop getIoLoop() {
@@ -170,7 +177,7 @@ final class NettyEventLoop implements EventLoop {
   void close() {
     execute(
         () -> {
-          relays.forEach(relay -> relay.getLoop().close());
+          relayLoops.forEach(NettyEventLoop::close);
           pools.values().forEach(WorkerPool::close);
           resolverPool.close();
           reloadPool.close();

@@ -16,6 +16,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -58,6 +59,7 @@ final class NettyNetwork implements Network {
   private final @Nullable TlsCredentials credentials;
   private final ReceiveBuffers responseBuffers = new ReceiveBuffers(() -> false, () -> false);
   private final HostRecords hostRecords;
+  private final DatagramClient datagramClient;
 
   /**
    * Keeps a hung file system from blocking more threads. Only the reload's task writes it, because
@@ -73,6 +75,11 @@ final class NettyNetwork implements Network {
     this.hostRecords = hostRecords;
     this.eventLoop = eventLoop;
     this.credentials = credentials;
+    datagramClient =
+        new DatagramClient(
+            eventLoop,
+            ALLOCATOR,
+            receiver -> NativeClientEndpoint.open(eventLoop.getIoLoop(), receiver));
   }
 
   static void initializeClasses() {
@@ -85,6 +92,12 @@ final class NettyNetwork implements Network {
 
   @Override
   public Connection connect(Address address, Connection.Handler handler) {
+    return Transport.supportsDatagrams()
+        ? datagramClient.connect(streamHandler -> connectStream(address, streamHandler), handler)
+        : connectStream(address, handler);
+  }
+
+  private Connection connectStream(Address address, Connection.Handler handler) {
     // Responses are bounded by the requests in flight, so each connection has its own budget.
     FrameReader.Budget budget = new FrameReader.Budget(MAX_FRAME_BYTES);
     NettyConnection connection =
@@ -224,7 +237,50 @@ final class NettyNetwork implements Network {
       ToLongFunction<ByteBuf> maxDelayNanos,
       Function<Connection, Connection.Handler> acceptor)
       throws IOException {
+    NettyEventLoop datagramLoop = eventLoop.startDatagramLoop();
+    NativeServerEndpoint endpoint = tryBindDatagrams(datagramLoop, address);
+    if (endpoint == null) {
+      return listenWithRelays(address, maxFrameBytes, maxDelayNanos, acceptor);
+    }
+    DatagramServer server =
+        new DatagramServer(
+            eventLoop,
+            datagramLoop,
+            ALLOCATOR,
+            endpoint,
+            maxDelayNanos,
+            new SecureRandom(),
+            /* isEncrypted= */ credentials != null);
+    endpoint.start(server);
+    try {
+      return server.extendListener(
+          listenWithRelays(
+              address, maxFrameBytes, maxDelayNanos, stream -> server.accept(stream, acceptor)));
+    } catch (IOException e) {
+      endpoint.close();
+      throw e;
+    }
+  }
 
+  private static @Nullable NativeServerEndpoint tryBindDatagrams(
+      NettyEventLoop loop, Address address) throws IOException {
+    InetAddress host = InetAddress.getByName(address.host());
+    try {
+      return Transport.supportsDatagrams()
+          ? NativeServerEndpoint.bind(loop, new InetSocketAddress(host, address.port()))
+          : null;
+    } catch (IOException e) {
+      LOG.warn("Cannot bind UDP port {}, so all clients use TCP: {}", address, e.getMessage());
+      return null;
+    }
+  }
+
+  private Listener listenWithRelays(
+      Address address,
+      int maxFrameBytes,
+      ToLongFunction<ByteBuf> maxDelayNanos,
+      Function<Connection, Connection.Handler> acceptor)
+      throws IOException {
     // Peers limit what they send at once, but any number of clients can fill this memory.
     long frameMemoryBytes = Math.min(4L * maxFrameBytes, Runtime.getRuntime().maxMemory() / 4);
     List<Consumer<SocketChannel>> relayAcceptors = new ArrayList<>();

@@ -16,6 +16,11 @@ public interface Network {
   interface Listener {
     /** Closes the port and every connection that it accepted. */
     void close();
+
+    /** Any thread may call this, and may then get stale counts. */
+    default DatagramServer.Counts getDatagramCounts() {
+      return DatagramServer.Counts.ZERO;
+    }
   }
 
   /**

@@ -4,10 +4,12 @@ import static jdk.net.ExtendedSocketOptions.TCP_KEEPCOUNT;
 import static jdk.net.ExtendedSocketOptions.TCP_KEEPIDLE;
 import static jdk.net.ExtendedSocketOptions.TCP_KEEPINTERVAL;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -22,12 +24,18 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.Socket;
+import io.netty.util.internal.PlatformDependent;
+import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Selects native epoll where its library loads, and the JDK's selector elsewhere. */
 final class Transport {
+  private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
   private static final int KEEP_ALIVE_IDLE_SECONDS = 60;
   private static final int KEEP_ALIVE_INTERVAL_SECONDS = 10;
   private static final int KEEP_ALIVE_PROBE_COUNT = 6;
@@ -54,6 +62,33 @@ final class Transport {
     return Epoll.isAvailable()
         ? new EpollServerSocketChannel(getFamily(host))
         : new NioServerSocketChannel();
+  }
+
+  /** Datagrams need epoll, and buffers whose addresses are known. */
+  static boolean supportsDatagrams() {
+    return Epoll.isAvailable() && PlatformDependent.hasUnsafe();
+  }
+
+  static EpollDatagramChannel createDatagramSocket(InetAddress host) {
+    return new EpollDatagramChannel(getFamily(host));
+  }
+
+  /** Releases {@code datagram}, and drops it if the socket is closed or full, or has no route. */
+  static void sendDatagram(Socket socket, ByteBuf datagram, InetSocketAddress target) {
+    try {
+      if (socket.isOpen()) {
+        socket.sendToAddress(
+            datagram.memoryAddress(),
+            datagram.readerIndex(),
+            datagram.writerIndex(),
+            target.getAddress(),
+            target.getPort());
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot send a datagram to {}", target, e);
+    } finally {
+      datagram.release();
+    }
   }
 
   /** Closes an idle socket two minutes after its peer vanishes. Linux's default is two hours. */

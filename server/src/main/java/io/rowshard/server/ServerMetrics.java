@@ -1,11 +1,15 @@
 package io.rowshard.server;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.rowshard.runtime.DatagramServer.Counts;
+import io.rowshard.runtime.Network;
 import java.time.Duration;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /** The server's meters. */
@@ -109,6 +113,32 @@ public final class ServerMetrics {
 
   private Counter createCounter(String name, String description) {
     return Counter.builder("rowshard.server." + name).description(description).register(registry);
+  }
+
+  /** Registers the counters of the client port, which the registry references weakly. */
+  void registerDatagramCounters(Network.Listener listener) {
+    registerDatagramCounter(
+        listener, "requests", "Requests that arrived as datagrams", Counts::requestCount);
+    registerDatagramCounter(
+        listener,
+        "repeats",
+        "Requests that a client sent again over TCP, for lack of a timely reply",
+        Counts::repeatedRequestCount);
+    registerDatagramCounter(
+        listener,
+        "losses",
+        "Repeated requests whose datagrams had not arrived",
+        Counts::lostRequestCount);
+  }
+
+  private void registerDatagramCounter(
+      Network.Listener listener, String name, String description, ToLongFunction<Counts> count) {
+    FunctionCounter.builder(
+            "rowshard.server.datagram." + name,
+            listener,
+            port -> count.applyAsLong(port.getDatagramCounts()))
+        .description(description)
+        .register(registry);
   }
 
   /** Registers a gauge. Any thread may call {@code value}, which may then return a stale number. */

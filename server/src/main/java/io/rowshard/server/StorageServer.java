@@ -282,6 +282,7 @@ public final class StorageServer {
                             ? DelayBudget.getTransportNanos(
                                 config.groupIntervalNanos(), maxDelayMicros)
                             : 0);
+            context.metrics().registerDatagramCounters(server.clientListener);
           } catch (IOException e) {
             loop.abort(e);
           }

@@ -14,6 +14,7 @@ import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ final class Endpoint implements Connection {
   private @Nullable List<ByteBuf> earlyFrames;
 
   private long undeliveredBytes;
+  private int peerPort;
   private boolean isClosed;
 
   Endpoint(
@@ -83,6 +85,11 @@ final class Endpoint implements Connection {
   }
 
   @Override
+  public InetSocketAddress getPeerSocketAddress() {
+    return InetSocketAddress.createUnresolved(requireNonNull(output).target.getHost(), peerPort);
+  }
+
+  @Override
   public PeerIdentity getPeerIdentity() {
     return peer == null ? PeerIdentity.UNAUTHENTICATED : peer.process.getMachine().getIdentity();
   }
@@ -112,6 +119,7 @@ final class Endpoint implements Connection {
   }
 
   void connect(SimulatedMachine target, int portNumber) {
+    peerPort = portNumber;
     output = new Stream(network, process.getMachine(), target);
     output.add(null, () -> deliverConnectRequest(target, portNumber));
   }

@@ -1,8 +1,13 @@
 package io.rowshard.simulator;
 
+import static io.rowshard.runtime.PeerIdentity.UNAUTHENTICATED;
+
 import io.netty.buffer.ByteBuf;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Connection;
+import io.rowshard.runtime.DatagramClient;
+import io.rowshard.runtime.DatagramEndpoint;
+import io.rowshard.runtime.DatagramServer;
 import io.rowshard.runtime.DeliveryBatcher;
 import io.rowshard.runtime.Network;
 import java.io.IOException;
@@ -13,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -23,20 +29,39 @@ final class ProcessNetwork implements Network {
   record Port(
       int maxFrameBytes, boolean hasRelay, Function<Connection, Connection.Handler> acceptor) {}
 
+  /** The same in each incarnation, which then receives the late datagrams of earlier ones. */
+  private static final int CLIENT_DATAGRAM_PORT = 50_000;
+
   private final SimulatedProcess process;
   private final SimulatedNetwork network;
   private final PoisoningAllocator allocator = new PoisoningAllocator();
   private final Map<Integer, Port> ports = new HashMap<>();
   private final Set<Endpoint> endpoints = new LinkedHashSet<>();
+  private final Map<Integer, SimulatedDatagramEndpoint> datagramEndpoints = new HashMap<>();
+  private final DatagramClient datagramClient;
 
   ProcessNetwork(SimulatedProcess process, SimulatedNetwork network) {
     this.process = process;
     this.network = network;
+    datagramClient = new DatagramClient(process, allocator, this::openClientEndpoint);
+  }
+
+  private DatagramEndpoint openClientEndpoint(Consumer<ByteBuf> receiver) {
+    SimulatedDatagramEndpoint endpoint =
+        new SimulatedDatagramEndpoint(process, network, CLIENT_DATAGRAM_PORT);
+    endpoint.setReceiver((datagram, sender) -> receiver.accept(datagram));
+    return endpoint;
   }
 
   @Override
   public Connection connect(Address address, Connection.Handler handler) {
     process.checkOnLoop();
+    return network.getDatagramFaults() == null
+        ? connectStream(address, handler)
+        : datagramClient.connect(streamHandler -> connectStream(address, streamHandler), handler);
+  }
+
+  private Connection connectStream(Address address, Connection.Handler handler) {
     Endpoint endpoint = new Endpoint(process, network, null, handler);
     SimulatedMachine target = network.resolveHost(process.getMachine(), address.host());
     if (target == null) {
@@ -62,20 +87,43 @@ final class ProcessNetwork implements Network {
       Function<Connection, Connection.Handler> acceptor)
       throws IOException {
     DeliveryBatcher batcher = new DeliveryBatcher(process, process);
-    return openPort(
-        address,
-        new Port(
-            maxFrameBytes,
-            /* hasRelay= */ true,
-            connection ->
-                new RelayedConnection(
-                    process, connection, batcher.createSource(), maxDelayNanos, acceptor)));
+    checkPortIsFree(address);
+    SimulatedDatagramEndpoint endpoint =
+        new SimulatedDatagramEndpoint(process, network, address.port());
+    DatagramServer server =
+        new DatagramServer(
+            process,
+            process,
+            allocator,
+            endpoint,
+            maxDelayNanos,
+            () -> network.random.nextLong(),
+            /* isEncrypted= */ !process.getMachine().getIdentity().equals(UNAUTHENTICATED));
+    endpoint.setReceiver(server::receiveDatagram);
+    return server.extendListener(
+        openPort(
+            address,
+            new Port(
+                maxFrameBytes,
+                /* hasRelay= */ true,
+                connection ->
+                    new RelayedConnection(
+                        process,
+                        connection,
+                        batcher.createSource(),
+                        maxDelayNanos,
+                        stream -> server.accept(stream, acceptor)))));
+  }
+
+  private void checkPortIsFree(Address address) throws BindException {
+    if (ports.containsKey(address.port())) {
+      throw new BindException("address " + address + " is already in use");
+    }
   }
 
   private Listener openPort(Address address, Port port) throws BindException {
-    if (ports.putIfAbsent(address.port(), port) != null) {
-      throw new BindException("address " + address + " is already in use");
-    }
+    checkPortIsFree(address);
+    ports.put(address.port(), port);
     return () -> {
       ports.remove(address.port(), port);
       getEndpoints().stream().filter(end -> end.isAcceptedBy(port)).forEach(Endpoint::disconnect);
@@ -89,6 +137,10 @@ final class ProcessNetwork implements Network {
 
   @Nullable Port findPort(int portNumber) {
     return ports.get(portNumber);
+  }
+
+  Map<Integer, SimulatedDatagramEndpoint> getDatagramEndpoints() {
+    return datagramEndpoints;
   }
 
   List<Endpoint> getEndpoints() {
@@ -105,6 +157,7 @@ final class ProcessNetwork implements Network {
 
   void closeAll() {
     ports.clear();
+    datagramEndpoints.clear();
     getEndpoints().forEach(Endpoint::abandon);
   }
 }

@@ -62,6 +62,7 @@ public final class SimulatedNetwork {
   private final CRC32C checksum = new CRC32C();
   private List<Stream> blockedStreams = new ArrayList<>();
   private @Nullable FrameFilter frameFilter;
+  private @Nullable DatagramFaults datagramFaults;
   private long minLatencyNanos = 50_000;
   private long maxLatencyNanos = 300_000;
   private int socketBufferBytes = 256 << 10;
@@ -85,6 +86,18 @@ public final class SimulatedNetwork {
 
   public void setFrameFilter(@Nullable FrameFilter filter) {
     frameFilter = filter;
+  }
+
+  /**
+   * Lets the connections that open from now on use datagrams, and replaces the faults of all
+   * datagrams. The frame filter sees no datagram, so without this call it sees every frame.
+   */
+  public void enableDatagrams(DatagramFaults faults) {
+    datagramFaults = faults;
+  }
+
+  @Nullable DatagramFaults getDatagramFaults() {
+    return datagramFaults;
   }
 
   /** Adds {@code delay} to frames sent from now on, in one direction. */
@@ -174,13 +187,22 @@ public final class SimulatedNetwork {
   }
 
   long drawLatencyNanos(SimulatedMachine source, SimulatedMachine target) {
-    long extraNanos =
-        linkDelayNanos.isEmpty() ? 0 : linkDelayNanos.getOrDefault(new Link(source, target), 0L);
+    long retransmissionNanos = 0;
+    while (drawPacketLoss(source, target)) {
+      retransmissionNanos += RETRANSMISSION_NANOS;
+    }
+    return retransmissionNanos + drawTransitNanos(source, target);
+  }
+
+  boolean drawPacketLoss(SimulatedMachine source, SimulatedMachine target) {
     double lossProbability =
         Math.max(source.getPacketLossProbability(), target.getPacketLossProbability());
-    while (lossProbability > 0 && random.nextDouble() < lossProbability) {
-      extraNanos += RETRANSMISSION_NANOS;
-    }
+    return lossProbability > 0 && random.nextDouble() < lossProbability;
+  }
+
+  long drawTransitNanos(SimulatedMachine source, SimulatedMachine target) {
+    long extraNanos =
+        linkDelayNanos.isEmpty() ? 0 : linkDelayNanos.getOrDefault(new Link(source, target), 0L);
     return random.nextLong(minLatencyNanos, maxLatencyNanos + 1)
         + source.getSendDelayNanos()
         + extraNanos;

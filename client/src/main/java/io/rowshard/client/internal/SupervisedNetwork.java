@@ -58,6 +58,15 @@ public final class SupervisedNetwork implements Network {
     }
 
     @Override
+    public void sendDeferrable(ByteBuf frame) {
+      if (loop.isRunning(generation)) {
+        connection.sendDeferrable(frame);
+      } else {
+        frame.release();
+      }
+    }
+
+    @Override
     public void setMaxInputDelay(long delayNanos) {
       connection.setMaxInputDelay(delayNanos);
     }

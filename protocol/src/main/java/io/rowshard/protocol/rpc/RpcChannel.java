@@ -175,9 +175,14 @@ public final class RpcChannel {
       maxResponseDelayNanos = delayNanos;
     }
     updateInputDelay();
-    connection.send(
+    ByteBuf frame =
         Frames.encode(
-            network.getAllocator(), method.id(), call.callId, method.requestCodec(), request));
+            network.getAllocator(), method.id(), call.callId, method.requestCodec(), request);
+    if (!call.isUrgent && calls.size() == 1) {
+      connection.sendDeferrable(frame);
+    } else {
+      connection.send(frame);
+    }
     scheduleTimeout(deadlineNanos);
     return call;
   }

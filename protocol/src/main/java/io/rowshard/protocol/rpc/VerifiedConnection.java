@@ -217,6 +217,11 @@ final class VerifiedConnection implements Connection, Connection.Handler {
   }
 
   @Override
+  public void sendDeferrable(ByteBuf frame) {
+    transport.sendDeferrable(frame);
+  }
+
+  @Override
   public void sendKeepAlive() {
     transport.sendKeepAlive();
   }

@@ -40,6 +40,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -96,6 +97,8 @@ public final class ClusterSimulation {
   private ClusterSimulation(long seed, List<FaultType> allowedFaultTypes) {
     simulation = new Simulation(seed, MeteredThread::getWorkCount);
     choices = new Choices(simulation.getRandom());
+    RandomSettings.chooseDatagramFaults(new Choices(new SplittableRandom(~seed)))
+        .ifPresent(simulation.getNetwork()::enableDatagrams);
     hasIdlePeriod = choices.isChosen(0.3);
     cluster =
         new SimulatedCluster(

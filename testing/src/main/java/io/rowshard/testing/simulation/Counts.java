@@ -1,6 +1,7 @@
 package io.rowshard.testing.simulation;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
@@ -36,6 +37,8 @@ public final class Counts {
           name.append('.').append(tag.getValue());
         }
         add(name.toString(), (long) counter.count());
+      } else if (meter instanceof FunctionCounter counter) {
+        add(counter.getId().getName(), (long) counter.count());
       }
     }
   }

@@ -55,6 +55,12 @@ enum InjectedBug {
   FILE_IN_ONE_RACK,
   MISPLACED_FILES_NOT_REPORTED,
   RESTARTED_REPLICA_TRUSTED,
+  DUPLICATE_DATAGRAM_DELIVERED,
+  EARLY_DATAGRAM_DELIVERED,
+  /** A frame on the stream overtakes one whose datagram is lost. */
+  DATAGRAM_NOT_REPEATED_FIRST,
+  LOST_RESPONSE_NOT_REPEATED,
+  ANY_DATAGRAM_ACKNOWLEDGES,
   NO_READ_BARRIER,
   READ_OF_OPEN_GROUP,
   READ_OF_UNCOMMITTED_GROUP,
@@ -266,6 +272,23 @@ enum InjectedBug {
               "fence",
               "LOWER_BOUND",
               "$_ = io.rowshard.protocol.proto.FenceResponse.State.AUTHORITATIVE;");
+      case DUPLICATE_DATAGRAM_DELIVERED ->
+          replaceBody(
+              "runtime.FrameSequencer", "isNextFrame", "return $1 <= receivedCount && !isClosed;");
+      case EARLY_DATAGRAM_DELIVERED ->
+          replaceBody(
+              "runtime.FrameSequencer", "isNextFrame", "return $1 >= receivedCount && !isClosed;");
+      case DATAGRAM_NOT_REPEATED_FIRST ->
+          replaceUses("runtime.FrameSequencer", "send", "repeatMessage", "{}");
+      case LOST_RESPONSE_NOT_REPEATED ->
+          replaceUses(
+              "runtime.DatagramServer$AcceptedConnection",
+              "handleControlFrame",
+              "repeatMessage",
+              "{}");
+      case ANY_DATAGRAM_ACKNOWLEDGES ->
+          replaceBody(
+              "runtime.FrameSequencer", "applyAcknowledgement", "unacknowledgedMessage = null;");
       case NO_READ_BARRIER ->
           replaceUses(
               "server.read.ReadProcessor$Read",

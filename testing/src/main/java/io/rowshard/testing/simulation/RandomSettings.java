@@ -6,8 +6,10 @@ import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.runtime.Disk;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.server.ServerConfig;
+import io.rowshard.simulator.DatagramFaults;
 import io.rowshard.storage.StorageConfig;
 import io.rowshard.testing.history.Choices;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
@@ -28,6 +30,17 @@ final class RandomSettings {
         builder -> configureCoordinator(builder, new Choices(new SplittableRandom(seed))),
         builder ->
             configureServer(builder, new Choices(new SplittableRandom(~seed)), favorsMerges));
+  }
+
+  /** Returns nothing if clients use only TCP, where the faults of frames reach every write. */
+  static Optional<DatagramFaults> chooseDatagramFaults(Choices choices) {
+    DatagramFaults faults =
+        new DatagramFaults(
+            choices.chooseCount(0, 10) / 100.0,
+            choices.chooseCount(0, 50) / 100.0,
+            choices.chooseCount(0, 20) / 100.0,
+            choices.chooseDuration(10, 600_000));
+    return Optional.of(faults).filter(unused -> choices.isChosen(0.5));
   }
 
   static ClientTuning chooseClientTuning(Choices choices) {

@@ -160,6 +160,17 @@ final class InjectedBugTest {
     Class<?> replay = UnflushedReplayScenarioTest.class;
     Class<?> stream = ChangeStreamScenarioTest.class;
     return switch (bug) {
+      case DUPLICATE_DATAGRAM_DELIVERED,
+          EARLY_DATAGRAM_DELIVERED,
+          DATAGRAM_NOT_REPEATED_FIRST,
+          LOST_RESPONSE_NOT_REPEATED ->
+          new ScenarioTest(
+              DatagramScenarioTest.class, "framesArriveOnceAndInOrderUnderAllFaults", "sequence");
+      case ANY_DATAGRAM_ACKNOWLEDGES ->
+          new ScenarioTest(
+              DatagramScenarioTest.class,
+              "lateResponseDoesNotAcknowledgeALaterRequest",
+              "sequence");
       case READ_OF_UNCOMMITTED_GROUP ->
           new ScenarioTest(
               VisibilityScenarioTest.class,
