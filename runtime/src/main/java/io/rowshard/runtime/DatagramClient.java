@@ -144,9 +144,9 @@ public final class DatagramClient {
         }
       }
       state = State.PROBING;
-      ByteBuf probe = allocator.ioBuffer(DatagramHeader.MAX_DATAGRAM_BYTES);
+      ByteBuf probe = allocator.ioBuffer(DatagramEndpoint.MAX_DATAGRAM_BYTES);
       DatagramHeader.createProbe(requireNonNull(codec).getConnectionId()).write(probe);
-      endpoint.sendDatagram(
+      endpoint.sendBurst(
           probe.writeZero(DatagramHeader.FRAGMENT_BYTES), requireNonNull(serverAddress));
     }
 

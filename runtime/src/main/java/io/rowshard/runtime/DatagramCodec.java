@@ -49,14 +49,13 @@ final class DatagramCodec {
       DatagramEndpoint endpoint,
       InetSocketAddress target) {
     byte[] sealed = requireNonNull(applyCipher(Cipher.ENCRYPT_MODE, isServer, sequence, message));
-    for (int index = 0; index * DatagramHeader.FRAGMENT_BYTES < sealed.length; index++) {
+    int fragmentCount = new DatagramHeader(connectionId, sequence, sealed.length, 0).getFragmentCount();
+    ByteBuf burst = allocator.ioBuffer(fragmentCount * DatagramHeader.HEADER_BYTES + sealed.length);
+    for (int index = 0; index < fragmentCount; index++) {
       DatagramHeader header = new DatagramHeader(connectionId, sequence, sealed.length, index);
-      ByteBuf datagram = allocator.ioBuffer(DatagramHeader.MAX_DATAGRAM_BYTES);
-      header
-          .write(datagram)
-          .writeBytes(sealed, header.getFragmentOffset(), header.getFragmentBytes());
-      endpoint.sendDatagram(datagram, target);
+      header.write(burst).writeBytes(sealed, header.getFragmentOffset(), header.getFragmentBytes());
     }
+    endpoint.sendBurst(burst, target);
   }
 
   /** Returns the peer's message, or null if {@code sealed} is too short or not authentic. */

@@ -14,10 +14,7 @@ record DatagramHeader(long connectionId, long sequence, int messageBytes, int fr
   static final int VERSION = 1;
   static final int HEADER_BYTES = 20;
 
-  /** Fits an MTU of 1,500 bytes with IPv6, and one of 1,450 with IPv4. */
-  static final int MAX_DATAGRAM_BYTES = 1400;
-
-  static final int FRAGMENT_BYTES = MAX_DATAGRAM_BYTES - HEADER_BYTES;
+  static final int FRAGMENT_BYTES = DatagramEndpoint.MAX_DATAGRAM_BYTES - HEADER_BYTES;
 
   /** TCP's initial congestion window, which also limits the burst of an idle connection. */
   static final int MAX_FRAGMENT_COUNT = 10;

@@ -129,7 +129,7 @@ public final class DatagramServer {
     }
     if (header.isProbe()) {
       if (datagram.readableBytes() == DatagramHeader.FRAGMENT_BYTES) {
-        endpoint.sendDatagram(
+        endpoint.sendBurst(
             header.write(allocator.ioBuffer(DatagramHeader.HEADER_BYTES)), sender);
       }
       return;

@@ -30,6 +30,7 @@ final class NativeClientEndpoint implements DatagramEndpoint, EpollIoHandle {
   private final Socket socket;
   private final Consumer<ByteBuf> receiver;
   private @Nullable IoRegistration registration;
+  private boolean isSegmenting;
 
   private NativeClientEndpoint(IoLoop ioLoop, Socket socket, Consumer<ByteBuf> receiver) {
     this.ioLoop = ioLoop;
@@ -55,6 +56,7 @@ final class NativeClientEndpoint implements DatagramEndpoint, EpollIoHandle {
   private void registerSocket() throws IOException {
     socket.setReceiveBufferSize(BUFFER_BYTES);
     socket.setSendBufferSize(BUFFER_BYTES);
+    isSegmenting = Transport.trySetUdpOption(socket, Transport.UDP_SEGMENT, MAX_DATAGRAM_BYTES);
     Future<IoRegistration> result = ioLoop.register(this);
     if (!result.isSuccess()) {
       throw new IOException("cannot register the socket", result.cause());
@@ -64,8 +66,16 @@ final class NativeClientEndpoint implements DatagramEndpoint, EpollIoHandle {
   }
 
   @Override
-  public void sendDatagram(ByteBuf datagram, InetSocketAddress target) {
-    Transport.sendDatagram(socket, datagram, target);
+  public void sendBurst(ByteBuf burst, InetSocketAddress target) {
+    if (isSegmenting) {
+      try {
+        Transport.sendPacket(socket, burst, target);
+      } catch (IOException e) {
+        LOG.debug("Disabling UDP segmentation, which the route to {} may lack", target, e);
+        isSegmenting = !Transport.trySetUdpOption(socket, Transport.UDP_SEGMENT, 0);
+      }
+    }
+    Transport.sendDatagrams(socket, burst, target);
   }
 
   @Override

@@ -32,8 +32,9 @@ final class NativeServerEndpoint extends SimpleChannelInboundHandler<DatagramPac
   /** What Linux charges to the buffer for a datagram of full size. */
   private static final int KERNEL_DATAGRAM_BYTES = 2304;
 
-  private static final int DATAGRAMS_PER_READ = 22;
-  private static final int MAX_DATAGRAMS_PER_EVENT = 1024;
+  private static final int MAX_BURST_BYTES = DatagramHeader.MAX_FRAGMENT_COUNT * MAX_DATAGRAM_BYTES;
+  private static final int BURSTS_PER_READ = 16;
+  private static final int MAX_BURSTS_PER_EVENT = 1024;
   private static final long MAX_SAMPLE_NANOS = MILLISECONDS.toNanos(50);
   private static final double RATE_DECAY = 0.75;
 
@@ -59,11 +60,12 @@ final class NativeServerEndpoint extends SimpleChannelInboundHandler<DatagramPac
         .setAllocator(NettyNetwork.ALLOCATOR)
         .setReceiveBufferSize(BUFFER_BYTES)
         .setSendBufferSize(BUFFER_BYTES)
-        .setMaxDatagramPayloadSize(DatagramHeader.MAX_DATAGRAM_BYTES)
+        .setMaxDatagramPayloadSize(MAX_BURST_BYTES)
         .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(DATAGRAMS_PER_READ * DatagramHeader.MAX_DATAGRAM_BYTES)
+            new FixedRecvByteBufAllocator(BURSTS_PER_READ * MAX_BURST_BYTES)
                 .respectMaybeMoreData(false)
-                .maxMessagesPerRead(MAX_DATAGRAMS_PER_EVENT));
+                .maxMessagesPerRead(MAX_BURSTS_PER_EVENT));
+    Transport.trySetUdpOption(socket, Transport.UDP_GRO, 1);
     capacityCount = channel.config().getReceiveBufferSize() / KERNEL_DATAGRAM_BYTES;
   }
 
@@ -98,8 +100,11 @@ final class NativeServerEndpoint extends SimpleChannelInboundHandler<DatagramPac
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
-    recentCount++;
-    requireNonNull(server).receiveDatagram(packet.content(), packet.sender());
+    while (packet.content().isReadable()) {
+      recentCount++;
+      requireNonNull(server)
+          .receiveDatagram(DatagramEndpoint.readDatagram(packet.content()), packet.sender());
+    }
   }
 
   /** At the recent rate, the socket fills to a quarter before the next read. */
@@ -124,8 +129,8 @@ final class NativeServerEndpoint extends SimpleChannelInboundHandler<DatagramPac
   }
 
   @Override
-  public void sendDatagram(ByteBuf datagram, InetSocketAddress target) {
-    Transport.sendDatagram(socket, datagram, target);
+  public void sendBurst(ByteBuf burst, InetSocketAddress target) {
+    Transport.sendDatagrams(socket, burst, target);
   }
 
   /** Thread-safe. */

@@ -1,5 +1,6 @@
 package io.rowshard.runtime;
 
+import io.netty.channel.ChannelException;
 import static jdk.net.ExtendedSocketOptions.TCP_KEEPCOUNT;
 import static jdk.net.ExtendedSocketOptions.TCP_KEEPIDLE;
 import static jdk.net.ExtendedSocketOptions.TCP_KEEPINTERVAL;
@@ -44,6 +45,14 @@ final class Transport {
   static final ChannelOption<Integer> TCP_THIN_LINEAR_TIMEOUTS =
       new IntegerUnixChannelOption("TCP_THIN_LINEAR_TIMEOUTS", 6, 16);
 
+  private static final int SOL_UDP = 17;
+
+  /** The size into which the kernel or the network card splits a larger send, or 0. */
+  static final int UDP_SEGMENT = 103;
+
+  /** Whether the kernel may join the datagrams of one sender into a burst. */
+  static final int UDP_GRO = 104;
+
   private Transport() {}
 
   static IoHandlerFactory createHandlerFactory() {
@@ -73,21 +82,40 @@ final class Transport {
     return new EpollDatagramChannel(getFamily(host));
   }
 
-  /** Releases {@code datagram}, and drops it if the socket is closed or full, or has no route. */
-  static void sendDatagram(Socket socket, ByteBuf datagram, InetSocketAddress target) {
+  /** Consumes {@code bytes}, which are lost if the socket is closed or full. */
+  static void sendPacket(Socket socket, ByteBuf bytes, InetSocketAddress target) throws IOException {
+    if (socket.isOpen()) {
+      socket.sendToAddress(
+          bytes.memoryAddress(),
+          bytes.readerIndex(),
+          bytes.writerIndex(),
+          target.getAddress(),
+          target.getPort());
+    }
+    bytes.skipBytes(bytes.readableBytes());
+  }
+
+  /** Sends each datagram of {@code burst} by itself, and releases it. */
+  static void sendDatagrams(Socket socket, ByteBuf burst, InetSocketAddress target) {
     try {
-      if (socket.isOpen()) {
-        socket.sendToAddress(
-            datagram.memoryAddress(),
-            datagram.readerIndex(),
-            datagram.writerIndex(),
-            target.getAddress(),
-            target.getPort());
+      while (burst.isReadable()) {
+        sendPacket(socket, DatagramEndpoint.readDatagram(burst), target);
       }
     } catch (IOException e) {
       LOG.debug("Cannot send a datagram to {}", target, e);
     } finally {
-      datagram.release();
+      burst.release();
+    }
+  }
+
+  /** Sets an option of the level {@code SOL_UDP}, and returns false if the kernel lacks it. */
+  static boolean trySetUdpOption(Socket socket, int option, int value) {
+    try {
+      socket.setIntOpt(SOL_UDP, option, value);
+      return true;
+    } catch (IOException | ChannelException e) {
+      LOG.debug("Cannot set UDP option {} to {}", option, value, e);
+      return false;
     }
   }
 

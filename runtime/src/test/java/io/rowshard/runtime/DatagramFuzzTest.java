@@ -35,7 +35,7 @@ final class DatagramFuzzTest {
       List<byte[]> datagrams = encodeMessage(client, sequence, message);
       Collections.shuffle(datagrams, random);
 
-      assertThat(datagrams).allMatch(bytes -> bytes.length <= DatagramHeader.MAX_DATAGRAM_BYTES);
+      assertThat(datagrams).allMatch(bytes -> bytes.length <= DatagramEndpoint.MAX_DATAGRAM_BYTES);
       assertThat(decodeMessages(server, datagrams)).containsExactly(message);
     }
   }
@@ -129,9 +129,11 @@ final class DatagramFuzzTest {
     DatagramEndpoint endpoint =
         new DatagramEndpoint() {
           @Override
-          public void sendDatagram(ByteBuf datagram, InetSocketAddress target) {
-            datagrams.add(ByteBufUtil.getBytes(datagram));
-            datagram.release();
+          public void sendBurst(ByteBuf burst, InetSocketAddress target) {
+            while (burst.isReadable()) {
+              datagrams.add(ByteBufUtil.getBytes(DatagramEndpoint.readDatagram(burst)));
+            }
+            burst.release();
           }
 
           @Override

@@ -30,12 +30,14 @@ final class SimulatedDatagramEndpoint implements DatagramEndpoint {
   }
 
   @Override
-  public void sendDatagram(ByteBuf datagram, InetSocketAddress target) {
-    byte[] bytes = ByteBufUtil.getBytes(datagram);
-    datagram.release();
-    if (!process.isAlive()) {
-      return;
+  public void sendBurst(ByteBuf burst, InetSocketAddress target) {
+    while (process.isAlive() && burst.isReadable()) {
+      sendDatagram(ByteBufUtil.getBytes(DatagramEndpoint.readDatagram(burst)), target);
     }
+    burst.release();
+  }
+
+  private void sendDatagram(byte[] bytes, InetSocketAddress target) {
     SimulatedMachine source = process.getMachine();
     SimulatedMachine machine =
         requireNonNull(network.simulation.findMachine(target.getHostString()));
