@@ -49,7 +49,8 @@ final class DatagramCodec {
       DatagramEndpoint endpoint,
       InetSocketAddress target) {
     byte[] sealed = requireNonNull(applyCipher(Cipher.ENCRYPT_MODE, isServer, sequence, message));
-    int fragmentCount = new DatagramHeader(connectionId, sequence, sealed.length, 0).getFragmentCount();
+    int fragmentCount =
+        new DatagramHeader(connectionId, sequence, sealed.length, 0).getFragmentCount();
     ByteBuf burst = allocator.ioBuffer(fragmentCount * DatagramHeader.HEADER_BYTES + sealed.length);
     for (int index = 0; index < fragmentCount; index++) {
       DatagramHeader header = new DatagramHeader(connectionId, sequence, sealed.length, index);

@@ -129,8 +129,7 @@ public final class DatagramServer {
     }
     if (header.isProbe()) {
       if (datagram.readableBytes() == DatagramHeader.FRAGMENT_BYTES) {
-        endpoint.sendBurst(
-            header.write(allocator.ioBuffer(DatagramHeader.HEADER_BYTES)), sender);
+        endpoint.sendBurst(header.write(allocator.ioBuffer(DatagramHeader.HEADER_BYTES)), sender);
       }
       return;
     }

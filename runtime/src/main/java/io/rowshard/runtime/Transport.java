@@ -1,12 +1,12 @@
 package io.rowshard.runtime;
 
-import io.netty.channel.ChannelException;
 import static jdk.net.ExtendedSocketOptions.TCP_KEEPCOUNT;
 import static jdk.net.ExtendedSocketOptions.TCP_KEEPIDLE;
 import static jdk.net.ExtendedSocketOptions.TCP_KEEPINTERVAL;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
@@ -83,7 +83,8 @@ final class Transport {
   }
 
   /** Consumes {@code bytes}, which are lost if the socket is closed or full. */
-  static void sendPacket(Socket socket, ByteBuf bytes, InetSocketAddress target) throws IOException {
+  static void sendPacket(Socket socket, ByteBuf bytes, InetSocketAddress target)
+      throws IOException {
     if (socket.isOpen()) {
       socket.sendToAddress(
           bytes.memoryAddress(),

@@ -23,11 +23,11 @@ public final class RewritingClassLoader extends ClassLoader {
    * cache results in static instances, so their work depends on earlier seeds.
    */
   private static final List<String> SHARED_PACKAGES =
-      List.of(
-          "io.rowshard.runtime.",
-          "io.rowshard.simulator.",
-          "io.rowshard.protocol.proto.",
-          "io.rowshard.testing.bytecode.");
+      List.of("io.rowshard.protocol.proto.", "io.rowshard.testing.bytecode.");
+
+  /** Never metered, and shared unless one of their classes is rewritten. */
+  private static final List<String> RUNTIME_PACKAGES =
+      List.of("io.rowshard.runtime.", "io.rowshard.simulator.");
 
   private final List<String> sharedPrefixes = new ArrayList<>(SHARED_PACKAGES);
   private final Map<String, byte[]> rewrittenBytecode = new HashMap<>();
@@ -41,6 +41,9 @@ public final class RewritingClassLoader extends ClassLoader {
   public RewritingClassLoader(List<Rewrite> rewrites, List<Class<?>> sharedClasses) {
     super(PARENT);
     sharedClasses.forEach(type -> sharedPrefixes.add(type.getName() + "$"));
+    if (rewrites.stream().map(Rewrite::getClassName).noneMatch(RewritingClassLoader::isInRuntime)) {
+      sharedPrefixes.addAll(RUNTIME_PACKAGES);
+    }
     ClassPool pool = new ClassPool(true);
     pool.appendClassPath(new LoaderClassPath(PARENT));
     try {
@@ -54,6 +57,10 @@ public final class RewritingClassLoader extends ClassLoader {
     } catch (NotFoundException | CannotCompileException | IOException e) {
       throw new IllegalStateException("cannot apply a rewrite: " + e, e);
     }
+  }
+
+  private static boolean isInRuntime(String className) {
+    return RUNTIME_PACKAGES.stream().anyMatch(className::startsWith);
   }
 
   /** Returns this loader's copy of {@code type}. */
@@ -77,7 +84,7 @@ public final class RewritingClassLoader extends ClassLoader {
         return loaded;
       }
       byte[] bytecode = readBytecode(name);
-      if (!name.startsWith("io.rowshard.testing.")) {
+      if (!name.startsWith("io.rowshard.testing.") && !isInRuntime(name)) {
         bytecode = WorkInstrumenter.instrumentClass(bytecode);
       }
       return defineClass(name, bytecode, 0, bytecode.length);

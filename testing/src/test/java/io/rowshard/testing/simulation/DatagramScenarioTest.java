@@ -75,18 +75,21 @@ class DatagramScenarioTest {
       // Each round starts with a path that the client trusts again.
       network.enableDatagrams(DatagramFaults.NONE);
       network.heal();
+      clientMachine.setPacketLossProbability(0);
       responseDelay = Duration.ofMillis(1);
       simulation.runFor(Duration.ofMinutes(5));
       sendRequests(3, 100);
       network.enableDatagrams(new DatagramFaults(0.15, 0.4, 0.3, Duration.ofSeconds(20)));
       network.setLinkDelay(serverProcess.getMachine(), clientMachine, chooseDelay());
       network.setLinkDelay(clientMachine, serverProcess.getMachine(), chooseDelay());
+      // Datagrams overtake a frame that the stream retransmits.
+      clientMachine.setPacketLossProbability(0.15);
       for (int step = 0; step < 6; step++) {
         responseDelay = chooseDelay();
         sendRandomFrame();
         simulation.runFor(choices.chooseDuration(1, 400));
       }
-      simulation.runFor(Duration.ofSeconds(2));
+      simulation.runFor(Duration.ofSeconds(10));
       assertAllFramesArrived();
     }
     assertThat(listener.getDatagramCounts().requestCount()).isGreaterThan(400);
