@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.auto.value.AutoBuilder;
+import com.google.common.primitives.Longs;
 import io.rowshard.protocol.Limits;
 import io.rowshard.runtime.Disk;
 import io.rowshard.segment.format.RunFormat;
@@ -109,6 +110,11 @@ public record SegmentConfig(
   /** Returns the content bytes of one cell on each data shard. */
   public int getStripeBytes() {
     return Limits.DATA_SHARD_COUNT * cellBytes;
+  }
+
+  /** Returns how many segments a holder scans at once for recoveries. They fit in its cache. */
+  public int getConcurrentScanCount() {
+    return (int) Longs.constrainToRange(recoveryCacheBytes / segmentBytes, 1, 4);
   }
 
   public Builder toBuilder() {

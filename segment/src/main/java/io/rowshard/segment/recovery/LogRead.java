@@ -11,9 +11,11 @@ import io.rowshard.segment.FencedLog.ReplayFilter;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplayPage;
 import io.rowshard.segment.peer.Peers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -43,7 +45,8 @@ final class LogRead {
   private final long committedLsn;
   private final LongPredicate reserver;
   private final List<Selection> selections = new ArrayList<>();
-  private final Set<SegmentRead> runningReads = new LinkedHashSet<>();
+  private final Set<SegmentRead> unfinishedReads = new LinkedHashSet<>();
+  private final Queue<SegmentRead> unstartedReads = new ArrayDeque<>();
   private final long startNanos;
   private long byteCount;
 
@@ -84,19 +87,23 @@ final class LogRead {
   /**
    * Requests all segments at once, so that a holder has every reader's request before its scan. The
    * newest has the most records and goes first, so that its transfer overlaps the other scans.
+   *
+   * @param isOwnLog whether the local disk has the log. Its segments then take several pages each
+   *     and have no other reader, so only as many are read at once as stay in the cache.
    */
-  CompletableFuture<List<Records>> start() {
+  CompletableFuture<List<Records>> start(boolean isOwnLog) {
     List<CompletableFuture<Void>> reads = new ArrayList<>();
     for (int index = segments.size() - 1; index >= 0; index--) {
-      reads.add(0, readSegment(index));
+      reads.add(0, queueRead(index));
     }
+    startReads(isOwnLog ? context.config().getConcurrentScanCount() : segments.size());
     if (segments.stream().mapToLong(FencedSegment::fileId).distinct().count() == 1) {
       scheduleHedges(ONLY_SEGMENT_TIMEOUT_FACTOR * context.config().lateLogNanos());
     }
     return RecoveryBlockedException.awaitAll(reads).thenApply(completed -> takeRecords());
   }
 
-  private CompletableFuture<Void> readSegment(int index) {
+  private CompletableFuture<Void> queueRead(int index) {
     SegmentRead read =
         new SegmentRead(
             context,
@@ -105,24 +112,37 @@ final class LogRead {
             segments.get(index),
             this::listFilters,
             page -> addPage(index, page));
-    runningReads.add(read);
-    CompletableFuture<Void> result = read.start();
+    unfinishedReads.add(read);
+    unstartedReads.add(read);
+    CompletableFuture<Void> result = read.getResult();
     context.loop().observe(result, completed -> finishRead(read), failure -> finishRead(read));
     return result;
   }
 
+  private void startReads(int maxCount) {
+    for (int count = 0; count < maxCount && !unstartedReads.isEmpty(); count++) {
+      unstartedReads.remove().start();
+    }
+  }
+
   private void finishRead(SegmentRead read) {
-    runningReads.remove(read);
-    if (runningReads.size() == (segments.size() + 1) / 2) {
+    unfinishedReads.remove(read);
+    if (unfinishedReads.size() == (segments.size() + 1) / 2) {
       long elapsedNanos = context.getNowNanos() - startNanos;
       scheduleHedges(2 * (elapsedNanos + context.config().lateLogNanos()));
     }
+    startReads(1);
   }
 
   private void scheduleHedges(long delayNanos) {
     context
         .loop()
-        .schedule(delayNanos, () -> List.copyOf(runningReads).forEach(SegmentRead::addHolder));
+        .schedule(
+            delayNanos,
+            () -> {
+              startReads(segments.size());
+              List.copyOf(unfinishedReads).forEach(SegmentRead::addHolder);
+            });
   }
 
   /** The holders still refer to this object, so it must not keep the records. */
@@ -159,7 +179,8 @@ final class LogRead {
           dropped.recordsBySegment.values().stream().mapToLong(ByteBuf::readableBytes).sum();
     }
     if (selections.isEmpty()) {
-      List.copyOf(runningReads).forEach(SegmentRead::stop);
+      unstartedReads.clear();
+      List.copyOf(unfinishedReads).forEach(SegmentRead::stop);
     }
   }
 

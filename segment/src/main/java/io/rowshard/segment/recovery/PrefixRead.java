@@ -76,7 +76,8 @@ final class PrefixRead {
             page -> addPage(segment, page));
     context
         .loop()
-        .observe(read.start(), completed -> readNextSegment(), lastLsn::completeExceptionally);
+        .observe(read.getResult(), completed -> readNextSegment(), lastLsn::completeExceptionally);
+    read.start();
   }
 
   private void addPage(FencedSegment segment, ReplayPage page) {

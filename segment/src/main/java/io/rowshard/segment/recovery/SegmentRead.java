@@ -52,7 +52,11 @@ final class SegmentRead {
     this.nextLsn = segment.firstLsn();
   }
 
-  CompletableFuture<Void> start() {
+  CompletableFuture<Void> getResult() {
+    return result;
+  }
+
+  void start() {
     advanceRead();
     if (requestCount == 0) {
       context
@@ -65,7 +69,6 @@ final class SegmentRead {
               });
     }
     segment.holders().forEach(holder -> holder.addListener(this::advanceRead));
-    return result;
   }
 
   /** Completes the read without its remaining pages. */

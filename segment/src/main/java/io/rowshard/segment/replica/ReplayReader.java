@@ -1,11 +1,14 @@
 package io.rowshard.segment.replica;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
@@ -18,19 +21,21 @@ import io.rowshard.segment.format.SegmentScan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves recoveries' reads of local log replicas. It scans one replica at a time, for all requests
- * that wait for it, so reads take at most one core and one request of the disk. Pages for other
- * servers are sent as background operations, which yield to the appends of live logs.
+ * Serves recoveries' reads of local log replicas. One scan of a replica serves all requests that
+ * arrive before a background thread starts it. Several replicas are in progress at once, so that
+ * neither the disk nor that thread waits for a busy event loop. Pages for other servers are sent as
+ * background operations, which yield to the appends of live logs.
  */
 final class ReplayReader {
   private static final Logger LOG = LoggerFactory.getLogger(ReplayReader.class);
@@ -46,15 +51,16 @@ final class ReplayReader {
   private final SegmentContext context;
   private final SegmentCache cache;
   private final BiConsumer<ReplicaName, Throwable> onCorruption;
-  private final Map<ReplicaName, List<Read>> waitingReads = new LinkedHashMap<>();
 
-  /** Null while no read waits. */
-  private @Nullable SegmentScan scan;
+  /** The scans that have not started to load their replica, oldest first. */
+  private final Map<ReplicaName, Scan> waitingScans = new LinkedHashMap<>();
 
-  /** The time of each step since the reader was idle. */
+  /** The scans that hold a replica or unsent pages. Not iterated. */
+  private final Map<ReplicaName, Scan> runningScans = new HashMap<>();
+
+  /** The time of each step, over all scans since the reader was idle. */
   private final Map<Step, Long> millisByStep = new EnumMap<>(Step.class);
 
-  private long stepStartNanos;
   private int scanCount;
   private long pageBytes;
 
@@ -67,18 +73,35 @@ final class ReplayReader {
 
   CompletableFuture<ByteBuf> readPage(ReplicaName name, ReadSegmentRequest request) {
     Read read = new Read(request, new CompletableFuture<>());
-    waitingReads.computeIfAbsent(name, unused -> new ArrayList<>()).add(read);
-    if (scan == null) {
-      scan = new SegmentScan(context.allocator());
-      stepStartNanos = context.getNowNanos();
-      startScan();
+    Scan running = runningScans.get(name);
+    if (running == null || !running.tryAddRead(read)) {
+      checkState(waitingScans.computeIfAbsent(name, Scan::new).tryAddRead(read));
+      startScans();
     }
     return read.page;
   }
 
-  private void startScan() {
-    recordStepTime(Step.SEND);
-    if (waitingReads.isEmpty()) {
+  private void startScans() {
+    while (runningScans.size() < context.config().getConcurrentScanCount()) {
+      // A load may evict replicas that are still needed, so those go first.
+      ReplicaName name =
+          waitingScans.keySet().stream()
+              .filter(each -> !runningScans.containsKey(each))
+              .min(comparing(each -> !cache.contains(each)))
+              .orElse(null);
+      if (name == null) {
+        return;
+      }
+      Scan scan = requireNonNull(waitingScans.remove(name));
+      runningScans.put(name, scan);
+      scan.start();
+    }
+  }
+
+  private void finishScan(ReplicaName name) {
+    runningScans.remove(name);
+    startScans();
+    if (runningScans.isEmpty() && scanCount > 0) {
       LOG.info(
           "Served {} bytes of a closed log in {} scans; steps in ms: {}",
           pageBytes,
@@ -87,96 +110,108 @@ final class ReplayReader {
       millisByStep.clear();
       scanCount = 0;
       pageBytes = 0;
-      scan = null;
-      return;
-    }
-    // A load may evict replicas that are still needed, so those go first.
-    ReplicaName name =
-        waitingReads.keySet().stream()
-            .filter(cache::contains)
-            .findFirst()
-            .orElse(waitingReads.keySet().iterator().next());
-    context
-        .loop()
-        .observe(
-            cache.load(name),
-            content -> scanContent(name, content, takeReads(name)),
-            failure -> failScan(name, takeReads(name), failure));
-  }
-
-  private void recordStepTime(Step step) {
-    long nowNanos = context.getNowNanos();
-    millisByStep.merge(step, NANOSECONDS.toMillis(nowNanos - stepStartNanos), Long::sum);
-    stepStartNanos = nowNanos;
-  }
-
-  /** Overlaps the next load with a scan. A failure recurs when that replica has its turn. */
-  private void prefetchContent() {
-    if (!waitingReads.isEmpty() && waitingReads.keySet().stream().noneMatch(cache::contains)) {
-      ReplicaName name = waitingReads.keySet().iterator().next();
-      context.loop().observe(cache.load(name), content -> {}, failure -> {});
     }
   }
 
-  private List<Read> takeReads(ReplicaName name) {
-    return requireNonNull(waitingReads.remove(name));
-  }
+  /** One pass over a replica. */
+  private final class Scan {
+    private final ReplicaName name;
 
-  private void scanContent(ReplicaName name, SegmentContent content, List<Read> candidates) {
-    recordStepTime(Step.LOAD);
-    List<Read> reads = new ArrayList<>();
-    for (Read read : candidates) {
-      if (read.request.getFirstLsn() >= content.getFirstLsn()
-          && read.request.getLastLsn() <= content.getLastLsn()) {
-        reads.add(read);
-      } else {
-        failRead(name, read, describeMissingGroups(name, content, read.request));
+    /** Guarded by this object until {@link #isClosed}, and then constant. */
+    private final List<Read> reads = new ArrayList<>();
+
+    private boolean isClosed;
+    private long stepStartNanos;
+
+    Scan(ReplicaName name) {
+      this.name = name;
+    }
+
+    synchronized boolean tryAddRead(Read read) {
+      return !isClosed && reads.add(read);
+    }
+
+    /** Returns the reads, and refuses further ones. Thread-safe. */
+    private synchronized List<Read> closeReads() {
+      isClosed = true;
+      return reads;
+    }
+
+    void start() {
+      stepStartNanos = context.getNowNanos();
+      context.loop().observe(cache.load(name), this::scanContent, this::failReads);
+    }
+
+    private void scanContent(SegmentContent content) {
+      recordStepTime(Step.LOAD);
+      context.metrics().scannedSegments.increment();
+      context
+          .loop()
+          .observe(
+              context.loop().submit(Pool.FLUSH, () -> encodePages(content)),
+              pages -> sendPages(content, pages.iterator()),
+              this::failReads);
+    }
+
+    /** Runs off the event loop. Returns a page for each read whose groups {@code content} has. */
+    private List<ByteBuf> encodePages(SegmentContent content) throws IOException {
+      return new SegmentScan(context.allocator())
+          .encodePages(
+              content,
+              closeReads().stream()
+                  .map(Read::request)
+                  .filter(request -> hasGroups(content, request))
+                  .toList());
+    }
+
+    /** Ends the scan with the first send, which follows all sends of the earlier scans. */
+    private void sendPages(SegmentContent content, Iterator<ByteBuf> pages) {
+      recordStepTime(Step.SCAN);
+      scanCount++;
+      CompletableFuture<ByteBuf> firstSend = null;
+      for (Read read : closeReads()) {
+        if (!hasGroups(content, read.request)) {
+          failRead(name, read, describeMissingGroups(name, content, read.request));
+          continue;
+        }
+        ByteBuf page = pages.next();
+        pageBytes += page.readableBytes();
+        if (read.request.getRemote()) {
+          CompletableFuture<ByteBuf> send =
+              context
+                  .scheduler()
+                  .schedule(IoClass.REPLAY, page.readableBytes(), () -> completedFuture(page));
+          context.loop().observe(send, read.page::complete);
+          firstSend = requireNonNullElse(firstSend, send);
+        } else {
+          read.page.complete(page);
+        }
       }
+      context
+          .loop()
+          .observe(
+              requireNonNullElse(firstSend, completedFuture(Unpooled.EMPTY_BUFFER)),
+              sent -> {
+                recordStepTime(Step.SEND);
+                finishScan(name);
+              });
     }
-    List<ReadSegmentRequest> requests = reads.stream().map(Read::request).toList();
-    context.metrics().scannedSegments.increment();
-    if (2 * content.getByteCount() <= context.config().recoveryCacheBytes()) {
-      prefetchContent();
-    }
-    SegmentScan current = requireNonNull(scan);
-    context
-        .loop()
-        .observe(
-            context.loop().submit(Pool.REPLICA, () -> current.encodePages(content, requests)),
-            pages -> sendPages(reads, pages),
-            failure -> failScan(name, reads, failure));
-  }
 
-  /** The next scan starts with the first of these sends, so the pages of at most two scans wait. */
-  private void sendPages(List<Read> reads, List<ByteBuf> pages) {
-    recordStepTime(Step.SCAN);
-    scanCount++;
-    pageBytes += pages.stream().mapToLong(ByteBuf::readableBytes).sum();
-    CompletableFuture<?> firstSend = null;
-    for (int index = 0; index < reads.size(); index++) {
-      Read read = reads.get(index);
-      ByteBuf page = pages.get(index);
-      if (read.request.getRemote()) {
-        CompletableFuture<ByteBuf> send =
-            context
-                .scheduler()
-                .schedule(IoClass.REPLAY, page.readableBytes(), () -> completedFuture(page));
-        context.loop().observe(send, read.page::complete);
-        firstSend = requireNonNullElse(firstSend, send);
-      } else {
-        read.page.complete(page);
-      }
+    private void failReads(IOException failure) {
+      closeReads().forEach(read -> failRead(name, read, failure));
+      finishScan(name);
     }
-    if (firstSend == null) {
-      startScan();
-    } else {
-      context.loop().observe(firstSend, sent -> startScan());
+
+    private void recordStepTime(Step step) {
+      long nowNanos = context.getNowNanos();
+      millisByStep.merge(step, NANOSECONDS.toMillis(nowNanos - stepStartNanos), Long::sum);
+      stepStartNanos = nowNanos;
     }
   }
 
-  private void failScan(ReplicaName name, List<Read> reads, IOException failure) {
-    reads.forEach(read -> failRead(name, read, failure));
-    startScan();
+  private static boolean hasGroups(SegmentContent content, ReadSegmentRequest request) {
+    return request.getFirstLsn() >= content.getFirstLsn()
+        && request.getLastLsn() <= content.getLastLsn();
   }
 
   private void failRead(ReplicaName name, Read read, IOException failure) {

@@ -73,7 +73,7 @@ final class SegmentCache {
     }
   }
 
-  /** A running load is not counted in the cache's size, so callers must bound their number. */
+  /** A load first evicts replicas for all running ones, whose number callers must bound. */
   CompletableFuture<SegmentContent> load(ReplicaName name) {
     SegmentContent cached = contents.getAndMoveToLast(name.fileId());
     if (cached != null) {
@@ -84,6 +84,7 @@ final class SegmentCache {
     if (waiters == null) {
       waiters = new ArrayList<>();
       loads.put(name.fileId(), waiters);
+      evictExcessSegments();
       context
           .loop()
           .observe(
@@ -105,12 +106,18 @@ final class SegmentCache {
   private void onLoaded(long fileId, SegmentContent content) {
     context.metrics().loadedSegments.increment();
     cachedBytes += content.getByteCount();
-    while (cachedBytes > context.config().recoveryCacheBytes() && !contents.isEmpty()) {
-      evictSegment(contents.firstLongKey());
-    }
+    List<CompletableFuture<SegmentContent>> waiters = loads.remove(fileId);
+    evictExcessSegments();
     contents.put(fileId, content);
     context.loop().schedule(RETENTION_NANOS, () -> evictSegment(fileId));
-    loads.remove(fileId).forEach(waiter -> waiter.complete(content));
+    waiters.forEach(waiter -> waiter.complete(content));
+  }
+
+  private void evictExcessSegments() {
+    long loadBytes = (long) loads.size() * context.config().segmentBytes();
+    while (cachedBytes + loadBytes > context.config().recoveryCacheBytes() && !contents.isEmpty()) {
+      evictSegment(contents.firstLongKey());
+    }
   }
 
   private void evictSegment(long fileId) {
