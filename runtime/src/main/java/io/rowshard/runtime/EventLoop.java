@@ -1,6 +1,7 @@
 package io.rowshard.runtime;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -61,11 +62,17 @@ public interface EventLoop extends Executor {
     execute(task);
   }
 
+  /** As {@link #execute} for each of {@code tasks}, with one wake-up. Thread-safe. */
+  default void executeAll(List<Runnable> tasks) {
+    execute(() -> tasks.forEach(Runnable::run));
+  }
+
   Timer schedule(long delayNanos, Runnable task);
 
   /**
    * Runs {@code task} on a thread of {@code pool}, and completes the future on this loop with its
-   * result or its exception. Tasks may run concurrently and complete in any order.
+   * result or its exception. Tasks may run concurrently and complete in any order, also before
+   * a task of an earlier {@link #execute}.
    */
   <T> CompletableFuture<T> submit(Pool pool, Callable<T> task);
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -15,14 +16,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * A Netty loop that polls its sockets between one generation of tasks and the next. Netty's own
  * queue runs newly added tasks at once, so work that resubmits itself in slices would starve I/O.
+ *
+ * <p>With a relay, one generation holds all client requests that have arrived during the previous
+ * one, which takes hundreds of milliseconds on a saturated machine. Each step of a commit or a
+ * recovery would wait that long. Such a loop therefore also serves its own sockets and the results
+ * of background tasks within a generation. Timers and other tasks keep their turn.
  */
 final class IoLoop extends SingleThreadIoEventLoop {
+  static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private final Queue<Runnable> submittedTasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
   private final List<Runnable> currentTasks = new ArrayList<>();
   private final Consumer<Throwable> failureHandler;
   private final SocketBuffers socketBuffers = new SocketBuffers(NettyNetwork.ALLOCATOR);
   private final InputDelays inputDelays = new InputDelays();
   private LongSupplier pollDelayNanos = () -> 0;
+  private volatile boolean pollsWithinGeneration;
   private volatile @Nullable Thread sleepingThread;
 
   /**
@@ -49,6 +59,32 @@ final class IoLoop extends SingleThreadIoEventLoop {
       return;
     }
     submittedTasks.add(task);
+    wakeWithin(maxDelayNanos);
+  }
+
+  /** As {@link #executeAfterIo}, for consecutive tasks with one wake-up. */
+  void executeAllAfterIo(List<Runnable> tasks) {
+    if (!isShuttingDown()) {
+      submittedTasks.addAll(tasks);
+      wakeWithin(0);
+    }
+  }
+
+  /** Runs the announcement of a background task's result. Thread-safe. */
+  void executeCompletion(Runnable completion) {
+    if (!pollsWithinGeneration) {
+      executeAfterIo(completion, 0);
+    } else if (!isShuttingDown()) {
+      completions.add(completion);
+      wakeWithin(0);
+    }
+  }
+
+  void enablePollsWithinGeneration() {
+    pollsWithinGeneration = true;
+  }
+
+  private void wakeWithin(long maxDelayNanos) {
     if (!inEventLoop()
         && (maxDelayNanos == 0 || nextTimerNanos - ticker().nanoTime() > maxDelayNanos)) {
       Thread sleeping = sleepingThread;
@@ -105,7 +141,7 @@ final class IoLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected boolean hasTasks() {
-    return !submittedTasks.isEmpty() || super.hasTasks();
+    return !submittedTasks.isEmpty() || !completions.isEmpty() || !currentTasks.isEmpty() || super.hasTasks();
   }
 
   @Override
@@ -128,11 +164,29 @@ final class IoLoop extends SingleThreadIoEventLoop {
     for (Runnable task; (task = submittedTasks.peek()) != null; submittedTasks.remove()) {
       currentTasks.add(task);
     }
+    runCompletions();
+    runGeneration();
+    return eventCount;
+  }
+
+  private void runGeneration() {
+    long pollNanos = ticker().nanoTime() + POLL_INTERVAL_NANOS;
     for (int i = 0; i < currentTasks.size(); i++) {
+      if (pollsWithinGeneration && ticker().nanoTime() - pollNanos >= 0) {
+        runGuarded(super::runIo); // It does not block while currentTasks has elements.
+        runCompletions();
+        pollNanos = ticker().nanoTime() + POLL_INTERVAL_NANOS;
+      }
       runGuarded(currentTasks.get(i));
     }
     currentTasks.clear();
-    return eventCount;
+  }
+
+  /** Runs only those that are queued now, so that a chain of short tasks starves nothing. */
+  private void runCompletions() {
+    for (int count = completions.size(); count > 0; count--) {
+      runGuarded(completions.remove());
+    }
   }
 
   private void sleepUntilTask(long timeoutNanos) {

@@ -90,6 +90,7 @@ final class NettyEventLoop implements EventLoop {
   SocketRelay startRelay() {
     SocketRelay relay = new SocketRelay(threadName + "-relay", this);
     relayLoops.add(relay.getLoop());
+    ioLoop.enablePollsWithinGeneration();
     return relay;
   }
 
@@ -125,6 +126,11 @@ final class NettyEventLoop implements EventLoop {
   }
 
   @Override
+  public void executeAll(List<Runnable> tasks) {
+    ioLoop.executeAllAfterIo(tasks);
+  }
+
+  @Override
   public void executeWithin(long maxDelayNanos, Runnable task) {
     ioLoop.executeAfterIo(task, maxDelayNanos);
   }
@@ -150,9 +156,9 @@ final class NettyEventLoop implements EventLoop {
         () -> {
           try {
             T result = task.call();
-            return () -> execute(() -> future.complete(result));
+            return () -> ioLoop.executeCompletion(() -> future.complete(result));
           } catch (Throwable failure) {
-            return () -> execute(() -> future.completeExceptionally(failure));
+            return () -> ioLoop.executeCompletion(() -> future.completeExceptionally(failure));
           }
         });
     return future;

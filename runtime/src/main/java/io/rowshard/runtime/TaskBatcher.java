@@ -25,6 +25,6 @@ final class TaskBatcher {
   private void transferBatch() {
     List<Runnable> batch = tasks;
     tasks = new ArrayList<>(batch.size());
-    target.execute(() -> batch.forEach(Runnable::run));
+    target.executeAll(batch);
   }
 }

@@ -6,10 +6,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,6 +54,26 @@ final class SocketRelayTest {
         };
     loop.execute(() -> List.of(expensiveTask, expensiveTask).forEach(executor::execute));
     assertEvents(List.of("expensive", "other", "expensive", "other"));
+  }
+
+  @Test
+  void backgroundResultOvertakesABacklogOfDeliveries() throws InterruptedException {
+    AtomicBoolean hasResult = new AtomicBoolean();
+    Runnable submission =
+        () -> loop.observe(loop.submit(EventLoop.Pool.READ, () -> true), hasResult::set);
+    Runnable delivery =
+        () -> {
+          if (!hasResult.get()) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(IoLoop.POLL_INTERVAL_NANOS));
+          }
+        };
+    List<Runnable> batch = new ArrayList<>(List.of(submission, () -> loop.execute(() -> events.add("later task"))));
+    batch.addAll(Collections.nCopies(10_000, delivery));
+    batch.add(() -> events.add("last delivery with hasResult=" + hasResult));
+
+    loop.executeAll(batch);
+
+    assertEvents(List.of("last delivery with hasResult=true", "later task"));
   }
 
   private void assertEvents(List<String> expectedEvents) throws InterruptedException {
