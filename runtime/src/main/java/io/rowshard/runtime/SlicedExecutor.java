@@ -19,8 +19,12 @@ public final class SlicedExecutor implements Executor {
   private final TimeSlices slices;
 
   public SlicedExecutor(EventLoop loop) {
+    this(loop, SLICE_NANOS);
+  }
+
+  public SlicedExecutor(EventLoop loop, long minSliceNanos) {
     this.loop = loop;
-    slices = new TimeSlices(loop, SLICE_NANOS, this::runSlice);
+    slices = new TimeSlices(loop, minSliceNanos, this::runSlice);
   }
 
   @Override

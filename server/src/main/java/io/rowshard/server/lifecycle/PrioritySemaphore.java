@@ -22,6 +22,7 @@ final class PrioritySemaphore<T> {
   private final Map<T, Waiter<T>> waiters = new LinkedHashMap<>();
   private final NavigableSet<Waiter<T>> queue;
   private long nextSequence;
+  private boolean isGranting;
 
   /** Not iterated. */
   private final Set<T> holders = new HashSet<>();
@@ -75,6 +76,15 @@ final class PrioritySemaphore<T> {
     }
   }
 
+  /**
+   * As {@link #remove}, but the next waiter runs during this call, or during the running grant. On
+   * a busy loop, a later task would leave the permit unused for longer than it was held.
+   */
+  void passPermit(T caller) {
+    holders.remove(caller);
+    grantPermits();
+  }
+
   /** Returns an unmodifiable view. */
   Set<T> getWaiters() {
     return Collections.unmodifiableSet(waiters.keySet());
@@ -85,10 +95,15 @@ final class PrioritySemaphore<T> {
   }
 
   private void grantPermits() {
+    if (isGranting) {
+      return;
+    }
+    isGranting = true;
     while (!waiters.isEmpty() && holders.size() < permitCount) {
       T next = queue.first().caller;
       holders.add(next);
       requireNonNull(removeWaiter(next)).onAcquired.run();
     }
+    isGranting = false;
   }
 }

@@ -52,13 +52,13 @@ final class StorePrefetcher {
   private void startOpen(Range range) {
     long byteCount = getCheckpointBytes(range);
     if (sessionPool.getUsedBytes() + byteCount > sessionPool.getLimitBytes() / MEMORY_DIVISOR) {
-      permits.remove(range);
+      permits.passPermit(range);
       return;
     }
     sessionPool.reserve(byteCount);
     CompletableFuture<RangeStore> open = storeOpener.apply(range);
     opens.put(range, open);
-    loop.observe(open, store -> permits.remove(range), failure -> permits.remove(range));
+    loop.observe(open, store -> permits.passPermit(range), failure -> permits.remove(range));
   }
 
   /** Returns the prefetched open or starts one. The caller has reserved the checkpoint's memory. */

@@ -41,15 +41,17 @@ public final class PendingRecords {
   /** What those records will take of the memtable limit beyond their size. Not iterated. */
   private final Object2LongOpenHashMap<Range> indexChargeByRange = new Object2LongOpenHashMap<>();
 
+  /** With less than the {@code sliceNanos} of writes, records would arrive faster than they leave. */
   public PendingRecords(
       EventLoop loop,
+      long sliceNanos,
       ByteBufAllocator allocator,
       MemoryPool memory,
       Supplier<RangeSessions.Now> clock) {
     this.allocator = allocator;
     this.memory = memory;
     this.clock = clock;
-    steps = new SlicedExecutor(loop);
+    steps = new SlicedExecutor(loop, sliceNanos);
   }
 
   /** Copies the record that starts at {@code offset} and ends {@code group}. */

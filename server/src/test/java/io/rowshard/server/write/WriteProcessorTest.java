@@ -93,7 +93,7 @@ final class WriteProcessorTest {
     writeAdmission =
         new WriteAdmission(admission, groups, sessionMemory, spiller, flusher, loop.getRandom());
     pendingRecords =
-        new PendingRecords(loop, server.getNetwork().getAllocator(), budget.pending(), () -> NOW);
+        new PendingRecords(loop, /* sliceNanos= */ 1_000_000, server.getNetwork().getAllocator(), budget.pending(), () -> NOW);
     WriteProcessor processor =
         new WriteProcessor(
             new WriteCall.Factory(
