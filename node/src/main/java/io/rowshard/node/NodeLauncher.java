@@ -74,6 +74,7 @@ public final class NodeLauncher {
                     log.close();
                   }));
       ClassArchive.startMaintenance(role);
+      CompilerPriority.lowerOptimizingCompilers();
       while (true) {
         Thread.sleep(TlsCredentials.RELOAD_INTERVAL.toMillis());
         if (credentials != null) {

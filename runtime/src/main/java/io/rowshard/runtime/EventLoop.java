@@ -71,8 +71,8 @@ public interface EventLoop extends Executor {
 
   /**
    * Runs {@code task} on a thread of {@code pool}, and completes the future on this loop with its
-   * result or its exception. Tasks may run concurrently and complete in any order, also before
-   * a task of an earlier {@link #execute}.
+   * result or its exception. Tasks may run concurrently and complete in any order, also before a
+   * task of an earlier {@link #execute}.
    */
   <T> CompletableFuture<T> submit(Pool pool, Callable<T> task);
 

@@ -141,7 +141,10 @@ final class IoLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected boolean hasTasks() {
-    return !submittedTasks.isEmpty() || !completions.isEmpty() || !currentTasks.isEmpty() || super.hasTasks();
+    return !submittedTasks.isEmpty()
+        || !completions.isEmpty()
+        || !currentTasks.isEmpty()
+        || super.hasTasks();
   }
 
   @Override

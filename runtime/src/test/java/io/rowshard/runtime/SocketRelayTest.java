@@ -67,7 +67,8 @@ final class SocketRelayTest {
             Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(IoLoop.POLL_INTERVAL_NANOS));
           }
         };
-    List<Runnable> batch = new ArrayList<>(List.of(submission, () -> loop.execute(() -> events.add("later task"))));
+    List<Runnable> batch =
+        new ArrayList<>(List.of(submission, () -> loop.execute(() -> events.add("later task"))));
     batch.addAll(Collections.nCopies(10_000, delivery));
     batch.add(() -> events.add("last delivery with hasResult=" + hasResult));
 

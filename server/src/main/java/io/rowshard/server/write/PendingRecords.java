@@ -41,7 +41,9 @@ public final class PendingRecords {
   /** What those records will take of the memtable limit beyond their size. Not iterated. */
   private final Object2LongOpenHashMap<Range> indexChargeByRange = new Object2LongOpenHashMap<>();
 
-  /** With less than the {@code sliceNanos} of writes, records would arrive faster than they leave. */
+  /**
+   * With less than the {@code sliceNanos} of writes, records would arrive faster than they leave.
+   */
   public PendingRecords(
       EventLoop loop,
       long sliceNanos,

@@ -36,7 +36,11 @@ final class PendingRecordCopierTest {
           () -> {});
   private final PendingRecords pendingRecords =
       new PendingRecords(
-          loop, /* sliceNanos= */ 1_000_000, allocator, new MemoryPool(8 << 20), () -> new RangeSessions.Now(1, 1));
+          loop,
+          /* sliceNanos= */ 1_000_000,
+          allocator,
+          new MemoryPool(8 << 20),
+          () -> new RangeSessions.Now(1, 1));
   private final List<Long> supersededLsns = new ArrayList<>();
   private final PendingRecordCopier copier =
       new PendingRecordCopier(pendingRecords, groups, (copied, lsn) -> supersededLsns.add(lsn));

@@ -93,7 +93,12 @@ final class WriteProcessorTest {
     writeAdmission =
         new WriteAdmission(admission, groups, sessionMemory, spiller, flusher, loop.getRandom());
     pendingRecords =
-        new PendingRecords(loop, /* sliceNanos= */ 1_000_000, server.getNetwork().getAllocator(), budget.pending(), () -> NOW);
+        new PendingRecords(
+            loop,
+            /* sliceNanos= */ 1_000_000,
+            server.getNetwork().getAllocator(),
+            budget.pending(),
+            () -> NOW);
     WriteProcessor processor =
         new WriteProcessor(
             new WriteCall.Factory(
