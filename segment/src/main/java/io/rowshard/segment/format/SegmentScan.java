@@ -4,12 +4,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.proto.RecordFilter;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.LogRecords;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,15 @@ public final class SegmentScan {
 
   public SegmentScan(ByteBufAllocator allocator) {
     this.allocator = allocator;
+  }
+
+  /**
+   * Runs {@link #encodePages} on the pool for computation, which has no more threads than the
+   * machine has cores. It calls {@code requests} there, when the scan starts.
+   */
+  public CompletableFuture<List<ByteBuf>> submitScan(
+      EventLoop loop, SegmentContent content, Supplier<List<ReadSegmentRequest>> requests) {
+    return loop.submit(EventLoop.Pool.FLUSH, () -> encodePages(content, requests.get()));
   }
 
   /** Returns the first page of each request, whose groups {@code content} must hold. */

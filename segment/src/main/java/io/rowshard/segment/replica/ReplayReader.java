@@ -12,7 +12,6 @@ import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.proto.ReadSegmentRequest;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
-import io.rowshard.runtime.EventLoop.Pool;
 import io.rowshard.segment.context.IoScheduler.IoClass;
 import io.rowshard.segment.context.SegmentContext;
 import io.rowshard.segment.format.ReplicaName;
@@ -148,20 +147,18 @@ final class ReplayReader {
       context
           .loop()
           .observe(
-              context.loop().submit(Pool.FLUSH, () -> encodePages(content)),
+              new SegmentScan(context.allocator())
+                  .submitScan(context.loop(), content, () -> takeRequests(content)),
               pages -> sendPages(content, pages.iterator()),
               this::failReads);
     }
 
-    /** Runs off the event loop. Returns a page for each read whose groups {@code content} has. */
-    private List<ByteBuf> encodePages(SegmentContent content) throws IOException {
-      return new SegmentScan(context.allocator())
-          .encodePages(
-              content,
-              closeReads().stream()
-                  .map(Read::request)
-                  .filter(request -> hasGroups(content, request))
-                  .toList());
+    /** Runs off the event loop. Omits the requests whose groups {@code content} lacks. */
+    private List<ReadSegmentRequest> takeRequests(SegmentContent content) {
+      return closeReads().stream()
+          .map(Read::request)
+          .filter(request -> hasGroups(content, request))
+          .toList();
     }
 
     /** Ends the scan with the first send, which follows all sends of the earlier scans. */
