@@ -1,5 +1,7 @@
 package io.rowshard.coordinator;
 
+import io.rowshard.coordinator.placement.FileMover;
+import io.rowshard.coordinator.placement.SnapshotRunCopies;
 import io.rowshard.coordinator.clock.ClockMonitor;
 import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.health.FailureDetector;
@@ -70,6 +72,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final ReplicaService replicas;
   private final Drainer drainer;
   private final Balancer balancer;
+  private final SnapshotRunCopies snapshotRunCopies;
+  private final FileMover fileMover;
   private final ServerAdmissions admissions;
   private final MembershipService membership;
   private final RegistrationQueue registrations;
@@ -133,6 +137,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             failureDetector,
             openFailurePolicy);
     balancer = new Balancer(loop, config, metadata, assigner);
+    snapshotRunCopies = new SnapshotRunCopies(loop, metadata, replicas::isIntact);
+    fileMover = new FileMover(loop, config, metadata, snapshotRunCopies, metrics, channelFactory);
     admissions = new ServerAdmissions(metadata, committer, term, failureDetector);
     changeStreams = new ChangeStreams(loop, metadata, committer);
     membership =
@@ -157,6 +163,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             new RangeSplitter(config, metadata, assigner, metrics),
             snapshots,
             replicas,
+            snapshotRunCopies,
             metrics);
     commitQueue =
         new CommitQueue(
@@ -178,6 +185,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             committer,
             assigner,
             balancer,
+            fileMover,
             replicas,
             snapshots,
             purges,
@@ -204,11 +212,14 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     }
     tableChanges.enforceChanges();
     replicas.auditReplicas();
+    snapshotRunCopies.substituteCopies();
+    fileMover.advanceMoves();
     purges.advancePurges();
     changeStreams.advanceTickIfDue();
     admin.advanceCommands();
     watches.expireWatches();
     metrics.updateGauges(metadata, assigner.getMoveCount());
+    metrics.updateFileMoveGauges(fileMover.getStatus());
     metrics.updateClockGauges(expiryTime.getStatus());
     metrics.updateReplicaGauges(replicas.buildStatus());
     committer.scheduleBatch();
@@ -318,6 +329,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     admissions.close();
     watches.close();
     admin.close();
+    fileMover.close();
     clocks.close();
     metrics.clearGauges();
   }

@@ -22,7 +22,8 @@ import java.util.List;
  * @param initialClusterVersion the version of a new cluster; only tests of upgrades lower it
  * @param evictionEnabled whether a dead, silent or slow server loses its ranges, or any server a
  *     range that it cannot open
- * @param balancingEnabled whether ranges move to even out count, load and disk use
+ * @param balancingEnabled whether ranges move to even out count and load, and files to even out
+ *     disk use
  * @param silenceTimeoutNanos how long a server may at least send no heartbeat; one with long gaps
  *     between heartbeats has longer
  * @param stallTimeoutNanos how long its log or event loop may stall, unless {@code
@@ -36,6 +37,8 @@ import java.util.List;
  * @param openTimeoutNanos how long an owner may fail to open a range before it moves; each move
  *     doubles it
  * @param balanceIntervalNanos the time between rounds of balancing moves
+ * @param minDiskImbalance the share of a disk by which disk use must at least differ before files
+ *     move; only tests lower it
  * @param commitIntervalNanos the least time before a routine manifest update starts another
  *     transaction
  * @param adminWaitNanos how long an administrative command waits for its effect
@@ -58,6 +61,7 @@ public record CoordinatorConfig(
     long quarantineNanos,
     long openTimeoutNanos,
     long balanceIntervalNanos,
+    double minDiskImbalance,
     long commitIntervalNanos,
     long adminWaitNanos,
     int mapBytesPerSecond) {
@@ -107,6 +111,7 @@ public record CoordinatorConfig(
         // timeout, chance would decide whether the second or the third failure moves the range.
         .openTimeoutNanos(SECONDS.toNanos(4))
         .balanceIntervalNanos(SECONDS.toNanos(2))
+        .minDiskImbalance(0.01)
         .commitIntervalNanos(MILLISECONDS.toNanos(20))
         .adminWaitNanos(SECONDS.toNanos(5))
         .mapBytesPerSecond(8 << 20);
@@ -157,6 +162,8 @@ public record CoordinatorConfig(
     Builder openTimeoutNanos(long value);
 
     Builder balanceIntervalNanos(long value);
+
+    Builder minDiskImbalance(double value);
 
     Builder commitIntervalNanos(long value);
 

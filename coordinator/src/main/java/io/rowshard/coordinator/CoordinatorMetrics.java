@@ -1,5 +1,6 @@
 package io.rowshard.coordinator;
 
+import io.rowshard.protocol.proto.FileMoveStatus;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Counter;
@@ -22,6 +23,9 @@ public final class CoordinatorMetrics {
   public final Counter evictions;
   public final Counter moves;
   public final Counter failedOpenMoves;
+  public final Counter fileMoves;
+  public final Counter failedFileMoves;
+  public final Counter movedBytes;
   public final Counter splits;
   public final Counter multiwaySplits;
   public final Counter merges;
@@ -44,6 +48,7 @@ public final class CoordinatorMetrics {
 
   private volatile Snapshot snapshot = Snapshot.STANDBY;
   private volatile ReplicaStatus replicas = ReplicaStatus.getDefaultInstance();
+  private volatile FileMoveStatus fileMoveStatus = FileMoveStatus.getDefaultInstance();
   private volatile ClockStatus clocks = ClockStatus.getDefaultInstance();
 
   CoordinatorMetrics(MeterRegistry registry) {
@@ -53,6 +58,11 @@ public final class CoordinatorMetrics {
     failedOpenMoves =
         createCounter(
             registry, "moves.unopened", "Moves of ranges that their owner could not open");
+    fileMoves = createCounter(registry, "files.moved", "Files moved to even out disk use");
+    failedFileMoves =
+        createCounter(registry, "files.unmoved", "Moves of files that were refused or failed");
+    movedBytes =
+        createCounter(registry, "files.moved.bytes", "Bytes that moves took to another server");
     splits = createCounter(registry, "splits", "Ranges split");
     multiwaySplits = createCounter(registry, "splits.multiway", "Splits into more than two ranges");
     merges = createCounter(registry, "merges", "Pairs of ranges merged");
@@ -128,6 +138,16 @@ public final class CoordinatorMetrics {
         unused -> replicas.getMisplacedFileCount());
     createGauge(
         registry,
+        "files.moving",
+        "Files that are being copied to even out disk use",
+        unused -> fileMoveStatus.getMovingFileCount());
+    createGauge(
+        registry,
+        "disks.excess.bytes",
+        "Bytes that servers store beyond their share, while disk use is uneven",
+        unused -> (double) fileMoveStatus.getExcessBytes());
+    createGauge(
+        registry,
         "recoveries.blocked",
         "Closed logs that cannot be recovered",
         unused -> replicas.getBlockedRecoveriesCount());
@@ -179,11 +199,16 @@ public final class CoordinatorMetrics {
     replicas = status;
   }
 
+  void updateFileMoveGauges(FileMoveStatus status) {
+    fileMoveStatus = status;
+  }
+
   void updateClockGauges(ClockStatus status) {
     clocks = status;
   }
 
   void clearGauges() {
+    fileMoveStatus = FileMoveStatus.getDefaultInstance();
     replicas = ReplicaStatus.getDefaultInstance();
     clocks = ClockStatus.getDefaultInstance();
     snapshot = Snapshot.STANDBY;

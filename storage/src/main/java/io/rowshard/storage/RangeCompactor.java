@@ -439,7 +439,7 @@ final class RangeCompactor implements CompactionJobSource {
     FileInfo file = run.getInfo().getFile();
     List<Run> inputs = List.of(run);
     boolean isTrim = serverIds.isEmpty();
-    if (isClosed || isBusy(run) || scheduler.isRepairing()) {
+    if (isClosed || inputRuns.contains(run) || failures.containsKey(run) || scheduler.isRepairing()) {
       return FileCopy.refuseMove(file.getFileId(), "other jobs go first");
     }
     if (lastUnpurgedRun != null || (dueMerge != null && dueMerge.inputs.contains(run))) {
@@ -451,6 +451,7 @@ final class RangeCompactor implements CompactionJobSource {
     CompletableFuture<FileInfo> result = new CompletableFuture<>();
     Runnable onEnd =
         () -> {
+          failures.remove(run); // A failed move must not delay a merge, or count against a purge.
           if (!state.getRuns().contains(run)) {
             result.complete(FileInfo.getDefaultInstance());
           } else if (!run.getInfo().getFile().equals(file)) {

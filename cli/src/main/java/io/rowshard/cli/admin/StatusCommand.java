@@ -70,7 +70,7 @@ public final class StatusCommand implements Callable<Integer> {
         tables        %,d
         ranges        %,d (%,d unavailable, %,d moving)
         replicas      %,d (%,d missing, %,d corrupt, %,d unverified)
-        disks         %s free of %s
+        disks         %s free of %s%s
         writes        %,d rows/s""",
         report.clusterId(),
         report.problems().isEmpty()
@@ -96,7 +96,18 @@ public final class StatusCommand implements Callable<Integer> {
         replicas.unverified(),
         formatBytes(report.diskFreeBytes()),
         formatBytes(report.diskTotalBytes()),
+        formatFileMoves(report.fileMoves()),
         report.rowsPerSecond());
+  }
+
+  private static String formatFileMoves(StatusReport.FileMoves moves) {
+    return moves.excessBytes() == 0 && moves.movingFileCount() == 0
+        ? ""
+        : " (uneven: %s to move, %s moved, %d files moving)"
+            .formatted(
+                formatBytes(moves.excessBytes()),
+                formatBytes(moves.movedBytes()),
+                moves.movingFileCount());
   }
 
   private static String formatServers(StatusReport report) {

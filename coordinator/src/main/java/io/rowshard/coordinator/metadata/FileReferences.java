@@ -1,5 +1,7 @@
 package io.rowshard.coordinator.metadata;
 
+import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import com.google.common.collect.Lists;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
@@ -36,6 +38,7 @@ public final class FileReferences {
   private final ReferenceCounts references = new ReferenceCounts();
   private final ReferenceCounts pins = new ReferenceCounts();
   private final Int2IntOpenHashMap replicaCountsByServer = new Int2IntOpenHashMap();
+  private final Int2LongOpenHashMap storedBytesByServer = new Int2LongOpenHashMap();
   private final MisplacedFiles misplacedFiles = new MisplacedFiles();
   private @Nullable Listener listener;
   private List<ReplicaId> unreferencedReplicas = new ArrayList<>();
@@ -111,6 +114,7 @@ public final class FileReferences {
     for (int index = 0; index < file.getServerIdsCount(); index++) {
       if (isCoded ? references.addReference(file.getShardIds(index)) : isFirst) {
         replicaCountsByServer.addTo(file.getServerIds(index), 1);
+        storedBytesByServer.addTo(file.getServerIds(index), Replicas.computeHolderBytes(file));
         runBytes += file.getLength() / file.getServerIdsCount();
         if (listener != null) {
           replicas.add(Replicas.getReplica(file, index));
@@ -130,6 +134,7 @@ public final class FileReferences {
     for (ReplicaId replica : Replicas.listReplicas(file)) {
       if (isCoded ? references.removeReference(replica.getFileId()) : wasLast) {
         replicaCountsByServer.addTo(replica.getServerId(), -1);
+        storedBytesByServer.addTo(replica.getServerId(), -Replicas.computeHolderBytes(file));
         runBytes -= file.getLength() / file.getServerIdsCount();
         unreferencedReplicas.add(replica);
         if (listener != null) {
@@ -173,6 +178,17 @@ public final class FileReferences {
   /** Returns whether the holders of a file or shard must keep it intact. */
   public boolean isNeeded(long fileId) {
     return references.contains(fileId);
+  }
+
+  /** Returns whether manifests reference a replicated file, or all shards of a coded one. */
+  public boolean isNeeded(FileInfo file) {
+    return IntStream.range(0, file.getServerIdsCount())
+        .allMatch(index -> isNeeded(Replicas.getStoredId(file, index)));
+  }
+
+  /** Returns the size of the replicas and shards that a server must hold, without log segments. */
+  public long getStoredBytes(int serverId) {
+    return storedBytesByServer.get(serverId);
   }
 
   /** Returns the length of all runs. One that several ranges share counts once. */

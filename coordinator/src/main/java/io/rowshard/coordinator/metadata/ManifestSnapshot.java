@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.metadata;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
@@ -22,7 +23,7 @@ public final class ManifestSnapshot {
   private final List<LogManifest> logs;
   private final List<ByteString> encodedRanges;
 
-  ManifestSnapshot(Collection<Log> logs, Collection<Range> ranges) {
+  public ManifestSnapshot(Collection<Log> logs, Collection<Range> ranges) {
     this.logs = logs.stream().map(log -> log.record.getManifest()).toList();
     this.encodedRanges = ranges.stream().map(Range::getEncodedRecord).toList();
   }
@@ -47,15 +48,18 @@ public final class ManifestSnapshot {
             codedFileAction.accept(file);
           }
         };
-    logs.forEach(log -> FileReferences.listFiles(log).forEach(collector));
-    forEachRunFile(collector);
+    listSegments().forEach(collector);
+    listRanges().forEach(range -> Manifests.listReplicatedFiles(range.getManifest()).forEach(collector));
     return fileIdsByServer;
   }
 
-  private void forEachRunFile(Consumer<FileInfo> action) {
-    for (ByteString encodedRange : encodedRanges) {
-      RangeRecord range = MetadataCodec.decode(RangeRecord.parser(), encodedRange);
-      Manifests.listReplicatedFiles(range.getManifest()).forEach(action);
-    }
+  public List<FileInfo> listSegments() {
+    return logs.stream().flatMap(log -> FileReferences.listFiles(log).stream()).toList();
+  }
+
+  /** Returns a view that decodes a record at each access. */
+  public List<RangeRecord> listRanges() {
+    return Lists.transform(
+        encodedRanges, encoded -> MetadataCodec.decode(RangeRecord.parser(), encoded));
   }
 }

@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.service;
 
+import io.rowshard.coordinator.placement.FileMover;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.clock.ClockMonitor;
@@ -77,6 +78,7 @@ public final class AdminService {
   private final SnapshotService snapshots;
   private final BackupCommands backups;
   private final PurgeService purges;
+  private final FileMover fileMover;
   private final List<PendingCommand> pendingCommands = new ArrayList<>();
 
   public AdminService(
@@ -89,6 +91,7 @@ public final class AdminService {
       GroupCommitter committer,
       Assigner assigner,
       Balancer balancer,
+      FileMover fileMover,
       ReplicaService replicas,
       SnapshotService snapshots,
       PurgeService purges,
@@ -105,6 +108,7 @@ public final class AdminService {
     this.replicas = replicas;
     this.snapshots = snapshots;
     this.purges = purges;
+    this.fileMover = fileMover;
     this.stateChanges = new ServerStateChanges(metadata, balancer);
     this.tables = new TableCommands(metadata, assigner);
     this.conditionalChanges = new ConditionalTableChanges(metadata, assigner, tables);
@@ -119,6 +123,7 @@ public final class AdminService {
                   CertificateReport.listExpiredCertificates(
                       config, network, metadata, loop.getWallClockMillis()))
               .putAllSettings(metadata.getSettings().getTexts())
+              .setFileMoves(fileMover.getStatus())
               .setClocks(expiryTime.getStatus());
       replicas.addToStatus(status);
       respond(responder, AdminResponse.newBuilder().setStatus(status));

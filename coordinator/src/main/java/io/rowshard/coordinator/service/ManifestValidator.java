@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.service;
 
+import io.rowshard.protocol.proto.ServerInfo;
 import static com.google.common.base.Throwables.getRootCause;
 import static java.util.Objects.requireNonNull;
 
@@ -77,13 +78,15 @@ final class ManifestValidator {
       }
       if (Replicas.isCoded(file)) {
         validateShardHolders(file);
+      } else if (file.getLength() > 0) {
+        validateReplicaHolders(file);
       }
     }
   }
 
   /**
    * A decommission does not wait for shards that no manifest lists yet, so the operator may have
-   * removed their holders. A replicated file normally has a replica on its owner instead.
+   * removed their holders.
    */
   private void validateShardHolders(FileInfo file) throws RpcException {
     long retainedCount = Replicas.listReplicas(file).stream().filter(this::isRetained).count();
@@ -92,6 +95,18 @@ final class ManifestValidator {
           Code.UNAVAILABLE,
           "the new file %d has only %d shards on servers that are not decommissioned"
               .formatted(file.getFileId(), retainedCount));
+    }
+  }
+
+  /** Likewise for replicas, of which a moved file has none on its owner. */
+  private void validateReplicaHolders(FileInfo file) throws RpcException {
+    if (!metadata.getFiles().isReferenced(file.getFileId())
+        && file.getServerIdsList().stream()
+            .map(serverId -> requireNonNull(metadata.getServer(serverId)).info.getState())
+            .allMatch(ServerInfo.State.DECOMMISSIONED::equals)) {
+      throw new RpcException(
+          Code.UNAVAILABLE,
+          "all holders of the new file %d are decommissioned".formatted(file.getFileId()));
     }
   }
 

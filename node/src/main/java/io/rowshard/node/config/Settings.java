@@ -197,7 +197,7 @@ public final class Settings {
           ClusterSetting.BALANCING,
           COORDINATOR,
           String.valueOf(COORDINATOR_DEFAULTS.balancingEnabled()),
-          "Whether ranges move to even out count, load and disk use.");
+          "Whether ranges move to even out count and load, and files to even out disk use.");
   static final Setting<Long> SILENCE_TIMEOUT =
       new Setting<>(
           ClusterSetting.SILENCE_TIMEOUT,

@@ -45,6 +45,7 @@ public record StatusReport(
     long rowsPerSecond,
     long diskTotalBytes,
     long diskFreeBytes,
+    FileMoves fileMoves,
     List<Server> servers,
     List<Range> busiestRanges,
     LoadSummary load,
@@ -55,6 +56,14 @@ public record StatusReport(
   /** The server states that need attention. */
   private static final List<String> PROBLEM_STATES =
       List.of("down", "stalled", "disk full", "disk recently full", "slow");
+
+  /**
+   * The progress of the moves that even out disk use.
+   *
+   * @param excessBytes what servers store beyond their share; 0 while disk use is even
+   * @param movedBytes since the active coordinator's election
+   */
+  public record FileMoves(long excessBytes, int movingFileCount, long movedBytes) {}
 
   /** One server; its load is that of its last heartbeat. */
   public record Server(
@@ -125,6 +134,10 @@ public record StatusReport(
         servers.stream().mapToLong(Server::rowsPerSecond).sum(),
         servers.stream().mapToLong(Server::diskTotalBytes).sum(),
         servers.stream().mapToLong(Server::diskFreeBytes).sum(),
+        new FileMoves(
+            status.getFileMoves().getExcessBytes(),
+            status.getFileMoves().getMovingFileCount(),
+            status.getFileMoves().getMovedBytes()),
         servers,
         status.getBusiestRangesList().stream()
             .filter(range -> Math.round(range.getRowsPerSecond()) > 0)

@@ -185,8 +185,9 @@ public final class Manifests {
     return fileIds;
   }
 
+  /** Returns the run files whose IDs pass {@code filter}, without decoding the others. */
   @CanIgnoreReturnValue
-  private static List<FileInfo> listRunFiles(RangeManifest manifest, LongPredicate filter) {
+  public static List<FileInfo> listRunFiles(RangeManifest manifest, LongPredicate filter) {
     try {
       return manifest.getPackedFiles().isEmpty()
           ? manifest.getUnpackedRunsList().stream()

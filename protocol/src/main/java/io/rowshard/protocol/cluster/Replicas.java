@@ -39,6 +39,11 @@ public final class Replicas {
     return isCoded(file) ? Limits.DATA_SHARD_COUNT : 1;
   }
 
+  /** Returns the bytes of content in one replica or shard of {@code file}. */
+  public static long computeHolderBytes(FileInfo file) {
+    return file.getLength() / getRequiredCount(file);
+  }
+
   /** Returns the ID under which the holder at {@code index} stores its replica or shard. */
   public static long getStoredId(FileInfo file, int index) {
     return isCoded(file) ? file.getShardIds(index) : file.getFileId();
