@@ -135,31 +135,6 @@ class BalancerTest {
   }
 
   @Test
-  void largeRangesLeaveTheFullestDisk() {
-    ControlPlane cluster = new ControlPlane(6, 120);
-    List<Long> largeIds =
-        cluster.servers.get(0).getRanges().stream().limit(6).map(RangeRecord::getRangeId).toList();
-    for (ModelServer server : cluster.servers) {
-      server.loadModel =
-          range ->
-              RangeLoad.newBuilder()
-                  .setStoredBytes(largeIds.contains(range.getRangeId()) ? 100_000 : 100);
-      server
-          .health
-          .setDiskTotalBytes(1_000_000)
-          .setDiskFreeBytes(server == cluster.servers.get(0) ? 200_000 : 700_000);
-    }
-    cluster.runForSeconds(120);
-    assertThat(cluster.servers.get(0).getRanges())
-        .filteredOn(range -> largeIds.contains(range.getRangeId()))
-        .hasSizeLessThanOrEqualTo(2);
-
-    int moveCount = cluster.getCount("moves");
-    cluster.runForSeconds(300);
-    assertThat(cluster.getCount("moves")).isEqualTo(moveCount);
-  }
-
-  @Test
   void fullDiskIsPublishedAndReceivesNoRange() {
     ControlPlane cluster = new ControlPlane(4, 40);
     cluster.addServer().health.setDiskFull(true);

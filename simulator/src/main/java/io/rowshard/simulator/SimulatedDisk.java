@@ -165,7 +165,7 @@ public final class SimulatedDisk {
     return directory;
   }
 
-  long getCapacityBytes() {
+  public long getCapacityBytes() {
     return capacityBytes;
   }
 

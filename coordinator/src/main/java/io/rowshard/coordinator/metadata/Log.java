@@ -22,6 +22,9 @@ public final class Log {
 
   public int openingRangeCount;
 
+  /** Those of the opening ranges that belong to snapshots. */
+  public int openingSnapshotRangeCount;
+
   /** The number of ranges whose unflushed records may be in this log. */
   public int dependentRangeCount;
 

@@ -27,9 +27,6 @@ final class CostModel {
   /** Smaller rates than this, for each server, hardly load it. */
   private static final double MIN_MEAN_ROWS_PER_SECOND = 1000;
 
-  /** Smaller amounts than this share of its disk, for each server, hardly fill it. */
-  private static final double MIN_MEAN_DISK_SHARE = 0.1;
-
   /**
    * What a range takes from its owner. Balancing starts when utilizations differ by more than
    * {@code startTolerance}, which spreading a failed server's ranges stays within, and stops at
@@ -37,9 +34,7 @@ final class CostModel {
    */
   enum Resource {
     RANGE_COUNT(1, 0.15, 0.03),
-    WRITE_LOAD(8, 0.3, 0.1),
-    /** An owner keeps a replica of each run that it writes, so disk use follows in time. */
-    STORED_BYTES(1, 0.3, 0.1);
+    WRITE_LOAD(8, 0.3, 0.1);
 
     private static final Resource[] ALL = values();
 
@@ -57,7 +52,6 @@ final class CostModel {
       return switch (this) {
         case RANGE_COUNT -> 1;
         case WRITE_LOAD -> range.rowsPerSecond;
-        case STORED_BYTES -> (double) range.getStoredBytes();
       };
     }
 
@@ -107,30 +101,23 @@ final class CostModel {
         }
       }
     }
-    double meanDiskBytes = computeMean(CostModel::getDiskBytes);
     for (Resource resource : Resource.ALL) {
       double minUnit =
           switch (resource) {
             case RANGE_COUNT -> 1;
             case WRITE_LOAD -> MIN_MEAN_ROWS_PER_SECOND;
-            case STORED_BYTES -> MIN_MEAN_DISK_SHARE * meanDiskBytes;
           };
       int index = resource.ordinal();
       units[index] = Math.max(minUnit, computeMean(account -> account.amounts[index]));
       for (Account account : accounts.values()) {
-        double size = resource == Resource.STORED_BYTES ? getDiskBytes(account) / meanDiskBytes : 1;
         account.capacities[index] =
-            Math.max(MIN_CAPACITY, size * account.server.health.capacity().share());
+            Math.max(MIN_CAPACITY, account.server.health.capacity().share());
       }
     }
   }
 
   private double computeMean(ToDoubleFunction<Account> metric) {
     return accounts.values().stream().mapToDouble(metric).average().orElse(0);
-  }
-
-  private static double getDiskBytes(Account account) {
-    return Math.max(1, account.server.contact.getHeartbeat().getDiskTotalBytes());
   }
 
   Collection<Account> getAccounts() {

@@ -93,9 +93,9 @@ final class DiskUse {
   }
 
   /**
-   * Returns by how much the fills of {@code sourceIds} exceed those of {@code targetIds}, beyond
-   * the tolerance and beyond what a move of {@code holderBytes} for each closes. The move is
-   * worthwhile if this is positive. A server in both lists does not count.
+   * Returns by how much the fills of {@code sourceIds} exceed those of {@code targetIds}, halfway
+   * through a move of {@code holderBytes} for each, beyond the tolerance. The move is worthwhile if
+   * this is positive, and its reverse then is not. A server in both lists does not count.
    */
   double computeGain(List<Integer> sourceIds, List<Integer> targetIds, long holderBytes) {
     double difference = 0;
@@ -114,7 +114,7 @@ final class DiskUse {
         step += (double) holderBytes / target.capacityBytes;
       }
     }
-    return difference - Math.max(step, tolerance);
+    return difference - step / 2 - tolerance;
   }
 
   /** Adds {@code byteCount}, which may be negative, to each modeled one of {@code serverIds}. */

@@ -60,6 +60,7 @@ public final class FileMover {
   /** Racks or shared files can keep disks uneven. Each empty plan doubles the time to the next. */
   private static final int MAX_BACKOFF_DOUBLINGS = 4;
 
+  private static final long LOG_INTERVAL_NANOS = MINUTES.toNanos(1);
   private static final long KEEP_ALIVE_NANOS = SECONDS.toNanos(5);
   private static final long CALL_TIMEOUT_NANOS = MINUTES.toNanos(30);
 
@@ -113,6 +114,8 @@ public final class FileMover {
 
   private long excessBytes;
   private long movedBytes;
+  private long loggedBytes;
+  private long nextLogNanos;
 
   public FileMover(
       EventLoop loop,
@@ -170,6 +173,11 @@ public final class FileMover {
     hasStarted = disks.isUneven(hasStarted);
     excessBytes = hasStarted ? disks.computeExcessBytes() : 0;
     long nowNanos = loop.getMonotonicNanos();
+    if (movedBytes > loggedBytes && (nowNanos >= nextLogNanos || !hasStarted)) {
+      LOG.info("Evening out disk use: moved_bytes={} excess_bytes={}", movedBytes, excessBytes);
+      loggedBytes = movedBytes;
+      nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
+    }
     int plannedCount = owners.values().stream().mapToInt(each -> each.plannedMoves.size()).sum();
     if (!hasStarted || !isEnabled()) {
       discardPlan();
@@ -246,6 +254,7 @@ public final class FileMover {
   private void installPlan(List<FileMove> moves, long planningNanos) {
     isPlanning = false;
     planSize = moves.size();
+    hasStarted = !moves.isEmpty() || !startedMoves.isEmpty();
     emptyPlanCount = moves.isEmpty() ? Math.min(emptyPlanCount + 1, MAX_BACKOFF_DOUBLINGS) : 0;
     long nowNanos = loop.getMonotonicNanos();
     long idleNanos =

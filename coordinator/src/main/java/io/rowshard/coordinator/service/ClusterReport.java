@@ -40,9 +40,14 @@ public final class ClusterReport {
   /** Returns the number of the server's ranges that take no write now, or whose reads fail. */
   public static int countUnavailableRanges(Server server) {
     int rangeCount = server.getRanges().size();
+    // A snapshot's range serves no request, and opens again whenever one of its runs has moved.
+    int openingCount =
+        server.log == null
+            ? 0
+            : server.log.openingRangeCount - server.log.openingSnapshotRangeCount;
     // The count of unreadable ranges is up to one tick old.
     return canCommit(server)
-        ? Math.min(rangeCount, server.getOpeningRangeCount() + server.unreadableRangeCount)
+        ? Math.min(rangeCount, openingCount + server.unreadableRangeCount)
         : rangeCount;
   }
 

@@ -37,6 +37,10 @@ public final class Placement {
   public static final int REPLICA_COUNT = Limits.REPLICA_COUNT;
 
   private static final int SCATTER_WIDTH = 8;
+
+  /** The number of rotations after which a server's copysets repeat. */
+  static final int COPYSET_COUNT = SCATTER_WIDTH / 2;
+
   private static final int LAGGING_PENALTY = 2;
   private static final int INACTIVE_PENALTY = 5;
   private static final int SUSPECT_PENALTY = 10;

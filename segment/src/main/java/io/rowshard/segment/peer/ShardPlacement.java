@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardPlacement {
   /** The highest weight over the mean one. It keeps a new, empty server from getting every file. */
-  private static final double MAX_WEIGHT_RATIO = 2;
+  static final double MAX_WEIGHT_RATIO = 2;
 
   private record Candidate(ServerInfo server, boolean isSuspect, double sortKey) {}
 

@@ -1,5 +1,6 @@
 package io.rowshard.segment.writer;
 
+import io.rowshard.segment.peer.CopysetRotation;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
@@ -27,6 +28,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   private final RunReader runReader;
   private final ReplicaHealthMonitor healthMonitor;
   private final ShardPlacement shardPlacement;
+  private final CopysetRotation copysetRotation;
   private final ShardRepairPolicy shardRepairPolicy;
   private final LogWriter log;
   private final RunFiles runFiles = new ReplicatedRunFiles();
@@ -35,7 +37,6 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
   private final List<RunWriter> runWriters = new ArrayList<>();
   private final FlushFailures flushFailures;
   private final ReadFailures readFailures;
-  private int runCount;
   private boolean closed;
 
   public ReplicatedFileWriter(
@@ -50,6 +51,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     this.shardPlacement =
         new ShardPlacement(
             writer.placement(), healthMonitor::getFreeBytes, context.loop().getRandom());
+    this.copysetRotation = new CopysetRotation(writer.placement(), healthMonitor::getFreeBytes);
     this.shardRepairPolicy =
         new ShardRepairPolicy(context.config(), writer.placement(), shardPlacement, healthMonitor);
     this.log = new LogWriter(context, writer, healthMonitor, latenessPolicy, listener);
@@ -144,7 +146,7 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     private RunWriter createRunWriter(WriteClass writeClass) {
       RunWriter runWriter =
           new RunWriter(
-              context, writer, writeClass, latenessPolicy, runCount++, runWriters::remove);
+              context, writer, writeClass, latenessPolicy, copysetRotation::chooseRotation, runWriters::remove);
       runWriters.add(runWriter);
       if (writeClass.isFlush()) {
         flushFailures.observeFlush(runWriter.getResult());

@@ -1,5 +1,6 @@
 package io.rowshard.segment.writer;
 
+import java.util.function.IntSupplier;
 import static com.google.common.base.Preconditions.checkState;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
@@ -48,7 +49,7 @@ final class RunWriter implements RunFiles.Writer {
   private final LatenessTimer latenessTimer;
   private final Consumer<RunWriter> onClose;
   private final long fileId;
-  private final int rotation;
+  private final IntSupplier rotationChooser;
   private final RunFormat format;
   private final int requestContentBytes;
 
@@ -60,6 +61,7 @@ final class RunWriter implements RunFiles.Writer {
   /** Empty until the first request, so that the choice reflects the latest failures. */
   private List<SegmentReplica> replicas = List.of();
 
+  private int rotation;
   private @Nullable ReplicatedCall probe;
   private long length;
   private long unsentBytes;
@@ -73,7 +75,7 @@ final class RunWriter implements RunFiles.Writer {
       WriterContext writer,
       WriteClass writeClass,
       LatenessPolicy latenessPolicy,
-      int rotation,
+      IntSupplier rotationChooser,
       Consumer<RunWriter> onClose) {
     this.context = context;
     this.writer = writer;
@@ -87,7 +89,7 @@ final class RunWriter implements RunFiles.Writer {
             this::onLateCall);
     this.onClose = onClose;
     this.fileId = writer.fileIds().allocate();
-    this.rotation = rotation;
+    this.rotationChooser = rotationChooser;
     this.format = new RunFormat(fileId);
     this.requestContentBytes = context.config().runChunkBytes() / BLOCK_BYTES * CONTENT_BYTES;
   }
@@ -182,6 +184,7 @@ final class RunWriter implements RunFiles.Writer {
         && calls.size() < MAX_IN_FLIGHT_COUNT
         && (finishing || !hasCapacity())) {
       if (replicas.isEmpty()) {
+        rotation = rotationChooser.getAsInt();
         replicas = writer.placement().chooseRunReplicas(rotation, IntList.of());
       }
       if (replicas.isEmpty()) {

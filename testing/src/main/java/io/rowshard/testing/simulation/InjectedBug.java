@@ -117,6 +117,12 @@ enum InjectedBug {
   WRONG_PARITY,
   SHARDS_IN_ONE_RACK,
   SHARD_NOT_PROTECTED,
+  MOVED_FILE_NOT_PROTECTED,
+  MOVE_IGNORES_RACKS,
+  MOVE_OF_RUN_THAT_A_SPLIT_SHARES,
+  MOVE_NOT_SHARED_WITH_SNAPSHOTS,
+  SNAPSHOT_ADOPTS_UNCOMMITTED_COPY,
+  MOVE_BEFORE_FINALIZATION,
   SHARDS_NOT_REPAIRED,
   REPAIRED_SHARD_NOT_LISTED,
   MISSING_REPLICA_IS_EVIDENCE,
@@ -430,8 +436,26 @@ enum InjectedBug {
       case SHARD_NOT_PROTECTED ->
           replaceBody(
               "segment.writer.RunWriter",
-              "setHolder",
-              "{ replicas = java.util.Collections.singletonList($1); writer.fileIds().release(fileId); }");
+              "setHolders",
+              "{ replicas = $1; if ($1.size() == 1) writer.fileIds().release(fileId); }");
+      case MOVED_FILE_NOT_PROTECTED ->
+          replaceBody(
+              "segment.writer.RunWriter",
+              "setHolders",
+              "{ replicas = $1; if ($1.size() > 1) writer.fileIds().release(fileId); }");
+      case MOVE_IGNORES_RACKS ->
+          replaceBody(
+              "protocol.cluster.Replicas",
+              "isSafeMove",
+              "return !$2.equals($1.getServerIdsList());");
+      case MOVE_OF_RUN_THAT_A_SPLIT_SHARES ->
+          replaceBody("coordinator.placement.MovableFiles$Candidate", "canCopy", "return true;");
+      case MOVE_NOT_SHARED_WITH_SNAPSHOTS ->
+          replaceBody("coordinator.placement.SnapshotRunCopies", "recordCopy", "{}");
+      case SNAPSHOT_ADOPTS_UNCOMMITTED_COPY ->
+          replaceBody("coordinator.placement.SnapshotRunCopies", "isUsable", "return true;");
+      case MOVE_BEFORE_FINALIZATION ->
+          replaceBody("coordinator.placement.FileMover", "isEnabled", "return true;");
       case SHARDS_NOT_REPAIRED ->
           replaceBody("segment.writer.ShardRepairPolicy", "needsRepair", "return false;");
       case REPAIRED_SHARD_NOT_LISTED ->

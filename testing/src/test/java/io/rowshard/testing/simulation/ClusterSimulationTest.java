@@ -31,6 +31,8 @@ final class ClusterSimulationTest {
           "history.writes.resolved",
           "metadata.unknown_results.applied",
           "rowshard.coordinator.evictions",
+          "rowshard.coordinator.files.moved",
+          "rowshard.coordinator.files.unmoved",
           "rowshard.coordinator.merges",
           "rowshard.coordinator.moves",
           "rowshard.coordinator.splits",

@@ -408,9 +408,6 @@ final class FullDiskScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each snapshot copies a shared run before its duplicate is deleted",
-      withExceptions = MultipleFailuresError.class)
   void writesSucceedWhileSnapshotsRepairTheirSharedRuns() throws IOException {
     writeRuns(6);
     for (int index = 0; index < 28; index++) {
@@ -427,8 +424,7 @@ final class FullDiskScenarioTest {
     steps.stopServers(List.of(holder));
 
     for (int index = 0; index < 480; index++) {
-      steps.assertAllSucceedSoftly(
-          List.of(scenario.client.write(createPut("second"))), "NOT_APPLIED.* the cluster is full");
+      steps.assertAllSucceed(List.of(scenario.client.write(createPut("second"))));
       simulation.runFor(Duration.ofMillis(250));
     }
     assertThat(listRunFileIds()).doesNotContainAnyElementsOf(originalFileIds);

@@ -1,0 +1,381 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.history.SecretSearch.createSecret;
+import static io.rowshard.testing.simulation.OpenBugSteps.createKey;
+import static io.rowshard.testing.simulation.OpenBugSteps.createKeys;
+import static io.rowshard.testing.simulation.SimulatedCluster.getClientAddress;
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.google.common.primitives.Bytes;
+import io.rowshard.client.Delete;
+import io.rowshard.client.Put;
+import io.rowshard.client.StartPosition;
+import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.segment.SegmentConfig;
+import io.rowshard.simulator.SimulatedDisk;
+import io.rowshard.simulator.Simulation;
+import io.rowshard.storage.StorageConfig;
+import io.rowshard.testing.simulation.CommittedMetadata.Replica;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Servers join a cluster whose table receives no more writes. */
+@ForEachSeed
+class FileMoveScenarioTest {
+  private static final String TABLE = "cold";
+  private static final int RANGE_COUNT = 48;
+  private static final int ROWS_PER_RANGE = 4;
+  private static final int VALUE_BYTES = 15_000;
+  private static final int DISK_BYTES = 12 << 20;
+  private static final Duration MOVE_TIME = ofSeconds(40);
+  private static final List<String> FOUR_MACHINES = Collections.nCopies(4, "");
+  private static final List<String> THREE_RACKS =
+      List.of("a", "b", "c", "a", "b", "c", "a", "b", "c");
+
+  private final long seed;
+  private final Map<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+  private Scenario scenario;
+  private Simulation simulation;
+  private SimulatedCluster cluster;
+  private OpenBugSteps steps;
+
+  FileMoveScenarioTest(long seed) {
+    this.seed = seed;
+  }
+
+  @Test
+  void replicasSpreadOverTwiceTheServersAndThenStay() {
+    startCluster(FOUR_MACHINES);
+    saveRows();
+    long storedBytes = sumStoredBytes();
+
+    addServers(FOUR_MACHINES, DISK_BYTES);
+    awaitMoves();
+
+    assertThat(getStatus().getFileMoves().getExcessBytes()).isGreaterThan(storedBytes / 10);
+    assertDisksBecomeEven();
+    assertThat(getStatus().getFileMoves().getExcessBytes()).isZero();
+    assertThat(getStatus().getFileMoves().getMovedBytes())
+        .isBetween(storedBytes * 4 / 10, storedBytes * 7 / 10);
+    long moveCount = countMoves();
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(countMoves()).isEqualTo(moveCount);
+    assertRowsAreIntact(TABLE);
+    assertNoGarbageRemains();
+  }
+
+  @Test
+  void shardsFillLargerDisksInProportionAndKeepTheirRacks() {
+    startCluster(THREE_RACKS);
+    saveRows(4 * VALUE_BYTES);
+    simulation.runUntil(() -> listLargeFiles().stream().allMatch(Replicas::isCoded));
+
+    addServers(List.of("a", "b", "c"), 2 * DISK_BYTES);
+
+    assertDisksBecomeEven();
+    assertRowsAreIntact(TABLE);
+    assertNoGarbageRemains();
+  }
+
+  @Test
+  void growthOfOneRackRelievesOnlyThatRack() {
+    startCluster(List.of("a", "b", "c"));
+    saveRows();
+
+    Node added = addServers(List.of("a"), DISK_BYTES).get(0);
+    simulation.runFor(MOVE_TIME);
+
+    assertThat(computeFill(added))
+        .isCloseTo(computeFill(cluster.getServers().get(0)), withinPercentage(10));
+    assertThat(cluster.getMetadata().findMisplacedFiles().fileIds()).as("the racks").isEmpty();
+  }
+
+  @Test
+  void snapshotsFollowTheMovesOfTheirRuns() {
+    startCluster(FOUR_MACHINES);
+    saveRows();
+    for (String snapshot : List.of("first", "second")) {
+      simulation.await(scenario.getAdmin().createSnapshot(snapshot, List.of(TABLE)));
+    }
+    long storedBytes = sumStoredBytes();
+
+    addServers(FOUR_MACHINES, DISK_BYTES);
+    simulation.runFor(MOVE_TIME);
+
+    assertThat(sumStoredBytes()).as("the stored bytes").isLessThan(storedBytes * 21 / 20);
+    assertDisksBecomeEven();
+    simulation.await(scenario.getAdmin().dropTable(TABLE));
+    addServers(List.of("", ""), DISK_BYTES);
+    assertDisksBecomeEven();
+    assertThat(sumStoredBytes()).as("the stored bytes").isLessThan(storedBytes * 21 / 20);
+    simulation.await(scenario.getAdmin().restoreSnapshot("first", TABLE, "restored"));
+    assertRowsAreIntact("restored");
+  }
+
+  @Test
+  void runsThatASplitSharesAreNotDuplicated() {
+    startCluster(FOUR_MACHINES);
+    saveRows();
+    for (int index = 0; index < RANGE_COUNT; index++) {
+      simulation.await(
+          scenario.getAdmin().splitRange(TABLE, createKey(index * ROWS_PER_RANGE + 2)));
+    }
+    long storedBytes = sumStoredBytes();
+
+    addServers(FOUR_MACHINES, DISK_BYTES);
+    simulation.runFor(MOVE_TIME);
+
+    assertThat(sumStoredBytes()).as("the stored bytes").isLessThan(storedBytes * 11 / 10);
+    assertDisksBecomeEven();
+    assertRowsAreIntact(TABLE);
+  }
+
+  @Test
+  void changeFilesMoveAndKeepEveryChange() {
+    startCluster(FOUR_MACHINES);
+    simulation.await(scenario.getAdmin().enableChangeStream(Scenario.TABLE));
+    List<String> changes =
+        IntStream.range(0, 8).mapToObj(index -> Arrays.toString(steps.createRandomBytes(20_000))).toList();
+    for (String change : changes) {
+      scenario.save(Scenario.createPut(change));
+      scenario.flushTable();
+    }
+    simulation.runFor(ofSeconds(10));
+    var manifest = scenario.getRange().getManifest().getChanges();
+
+    addServers(FOUR_MACHINES, DISK_BYTES);
+    simulation.runFor(MOVE_TIME);
+
+    assertThat(scenario.getRange().getManifest().getChanges()).isNotEqualTo(manifest);
+    assertThat(new ScenarioReader(scenario, StartPosition.EARLIEST).catchUp().listValues())
+        .isEqualTo(changes);
+  }
+
+  @Test
+  void crashesAndAPurgeDuringMovesLoseAndReviveNothing() {
+    startCluster(FOUR_MACHINES);
+    saveRows();
+    List<byte[]> deletedKeys = List.copyOf(values.keySet()).subList(0, values.size() / 4);
+    steps.saveRows(deletedKeys, key -> new Delete(TABLE, key));
+    deletedKeys.forEach(values::remove);
+
+    List<Node> added = addServers(FOUR_MACHINES, DISK_BYTES);
+    for (Node node : List.of(added.get(0), cluster.getServers().get(0))) {
+      awaitMoves();
+      node.getMachine().cutPower();
+      simulation.runFor(ofSeconds(1));
+      node.start();
+    }
+    addServers(List.of("", ""), DISK_BYTES);
+    awaitMoves();
+    cluster.getCoordinators().forEach(Node::kill);
+    cluster.getCoordinators().forEach(Node::start);
+    addServers(List.of("", ""), DISK_BYTES);
+    awaitMoves();
+    simulation.await(scenario.getAdmin().startPurge(TABLE));
+    simulation.await(scenario.getAdmin().finishPurge(TABLE, progress -> {}));
+
+    assertThat(cluster.findSecrets().values()).isNotEmpty().allMatch(id -> id >= deletedKeys.size());
+    deletedKeys.forEach(
+        key -> assertThat(simulation.await(scenario.observer.get(TABLE, key))).isEmpty());
+    assertRowsAreIntact(TABLE);
+    simulation.runFor(MOVE_TIME);
+    assertNoGarbageRemains();
+  }
+
+  @Test
+  void fullDisksAreRelievedByNewServers() {
+    startCluster(FOUR_MACHINES);
+    saveRows();
+    List<Node> fullServers = List.copyOf(cluster.getServers());
+    fullServers.stream()
+        .map(FileMoveScenarioTest::getDisk)
+        .forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() * 21 / 20));
+    simulation.runFor(ofSeconds(5));
+    assertThat(getStatus().getServersList()).allMatch(each -> each.getServer().getDiskFull());
+
+    addServers(List.of("", "", ""), DISK_BYTES);
+    simulation.runFor(MOVE_TIME);
+
+    assertThat(getStatus().getServersList()).noneMatch(each -> each.getServer().getDiskFull());
+    assertRowsAreIntact(TABLE);
+  }
+
+  @Test
+  void drainedServerReceivesNoFile() {
+    startCluster(FOUR_MACHINES, ClusterVersion.V1);
+    saveRows();
+    List<Node> added = addServers(List.of("", ""), DISK_BYTES);
+    simulation.await(scenario.getAdmin().drainServer(getClientAddress(added.get(0))));
+
+    scenario.finalizeUpgrade();
+    simulation.runFor(MOVE_TIME);
+
+    assertThat(getStoredBytes(added.get(0))).isLessThan(VALUE_BYTES);
+    assertThat(getStoredBytes(added.get(1))).isGreaterThan(sumStoredBytes() / 7);
+  }
+
+  @Test
+  void noFileMovesBeforeTheUpgradeIsFinalized() {
+    startCluster(FOUR_MACHINES, ClusterVersion.V1);
+    saveRows();
+
+    addServers(FOUR_MACHINES, DISK_BYTES);
+    simulation.runFor(MOVE_TIME);
+
+    assertThat(countMoves()).as("the moves").isZero();
+    scenario.finalizeUpgrade();
+    assertDisksBecomeEven();
+  }
+
+  private void startCluster(List<String> racks) {
+    startCluster(racks, ClusterVersion.LATEST);
+  }
+
+  private void startCluster(List<String> racks, ClusterVersion version) {
+    scenario =
+        new Scenario(
+            seed,
+            racks,
+            server ->
+                server
+                    .garbageScanIntervalNanos(SECONDS.toNanos(5))
+                    .segment(SegmentConfig.builder().segmentBytes(64 << 10).cellBytes(4000).build())
+                    .storage(StorageConfig.builder(1 << 20).maxFileBytes(128 << 10).build()),
+            /* isBalancing= */ true,
+            version);
+    simulation = scenario.simulation;
+    cluster = scenario.cluster;
+    steps = new OpenBugSteps(scenario);
+    cluster.getServers().forEach(server -> getDisk(server).setCapacityBytes(DISK_BYTES));
+  }
+
+  private void saveRows() {
+    saveRows(VALUE_BYTES);
+  }
+
+  private void saveRows(int valueBytes) {
+    List<byte[]> keys = createKeys(RANGE_COUNT * ROWS_PER_RANGE);
+    steps.createTable(
+        TABLE,
+        IntStream.range(0, RANGE_COUNT).mapToObj(index -> keys.get(index * ROWS_PER_RANGE)).toList());
+    for (byte[] key : keys) {
+      byte[] value =
+          Bytes.concat(createSecret(values.size()), steps.createRandomBytes(valueBytes));
+      values.put(key, value);
+      scenario.save(new Put(TABLE, key).add("value", value));
+    }
+    simulation.await(scenario.getAdmin().flushTable(TABLE));
+    simulation.runFor(ofSeconds(10));
+  }
+
+  private List<Node> addServers(List<String> racks, int diskBytes) {
+    List<Node> servers = racks.stream().map(cluster::addServer).toList();
+    servers.forEach(server -> getDisk(server).setCapacityBytes(diskBytes));
+    simulation.runUntil(() -> servers.stream().allMatch(cluster::isReady));
+    return servers;
+  }
+
+  /** Returns while a file is being copied. */
+  private void awaitMoves() {
+    long deadlineNanos = simulation.getNowNanos() + MOVE_TIME.toNanos();
+    while (getStatus().getFileMoves().getMovingFileCount() == 0) {
+      assertThat(simulation.getNowNanos()).as("the start of a move").isLessThan(deadlineNanos);
+    }
+  }
+
+  private void assertDisksBecomeEven() {
+    simulation.runFor(MOVE_TIME);
+    List<Double> fills = cluster.getServers().stream().map(this::computeFill).toList();
+    double meanFill = fills.stream().mapToDouble(fill -> fill).average().orElseThrow();
+    assertThat(fills)
+        .allSatisfy(fill -> assertThat(fill).isCloseTo(meanFill, withinPercentage(10)));
+  }
+
+  /** Returns the share of the space outside logs that runs take. */
+  private double computeFill(Node server) {
+    double storedBytes = (double) getStoredBytes(server);
+    SimulatedDisk disk = getDisk(server);
+    return storedBytes / (storedBytes + (double) (disk.getCapacityBytes() - disk.getUsedBytes()));
+  }
+
+  private void assertRowsAreIntact(String table) {
+    values.forEach(
+        (key, value) ->
+            assertThat(
+                    simulation
+                        .await(scenario.observer.get(table, key))
+                        .orElseThrow()
+                        .getValue("value"))
+                .isEqualTo(value));
+  }
+
+  private void assertNoGarbageRemains() {
+    assertThat(
+            cluster.getServers().stream()
+                .flatMap(server -> ReplicaFiles.listReplicas(server.getMachine()).stream()))
+        .containsAll(cluster.getMetadata().listRunReplicas())
+        .isSubsetOf(cluster.getMetadata().getReferencedReplicas());
+  }
+
+  private List<FileInfo> listFiles() {
+    return cluster.getMetadata().getRanges().stream()
+        .flatMap(range -> Manifests.listReplicatedFiles(range.getManifest()).stream())
+        .toList();
+  }
+
+  private List<FileInfo> listLargeFiles() {
+    return listFiles().stream().filter(file -> file.getLength() > 3 * VALUE_BYTES).toList();
+  }
+
+  private Map<Replica, Long> measureReplicas() {
+    Map<Replica, Long> sizes = new HashMap<>();
+    for (FileInfo file : listFiles()) {
+      Replicas.listReplicas(file)
+          .forEach(
+              replica ->
+                  sizes.put(
+                      new Replica(
+                          replica.getFileId(), cluster.getMetadata().getHost(replica.getServerId())),
+                      file.getLength() / Replicas.getRequiredCount(file)));
+    }
+    return sizes;
+  }
+
+  private long getStoredBytes(Node server) {
+    return measureReplicas().entrySet().stream()
+        .filter(entry -> cluster.findNode(entry.getKey().host()) == server)
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  private long sumStoredBytes() {
+    return measureReplicas().values().stream().mapToLong(size -> size).sum();
+  }
+
+  private long countMoves() {
+    return scenario.getCount("coordinator.files.moved");
+  }
+
+  private ClusterStatus getStatus() {
+    return simulation.await(scenario.getAdmin().getClusterStatus());
+  }
+
+  private static SimulatedDisk getDisk(Node server) {
+    return server.getMachine().getDisk();
+  }
+}
