@@ -37,9 +37,9 @@ import org.junit.jupiter.api.Test;
 @ForEachSeed
 class FileMoveScenarioTest {
   private static final String TABLE = "cold";
-  private static final int RANGE_COUNT = 48;
+  private static final int RANGE_COUNT = 96;
   private static final int ROWS_PER_RANGE = 4;
-  private static final int VALUE_BYTES = 15_000;
+  private static final int VALUE_BYTES = 7_500;
   private static final int DISK_BYTES = 12 << 20;
   private static final Duration MOVE_TIME = ofSeconds(40);
   private static final List<String> FOUR_MACHINES = Collections.nCopies(4, "");
@@ -84,7 +84,7 @@ class FileMoveScenarioTest {
     saveRows(4 * VALUE_BYTES);
     simulation.runUntil(() -> listLargeFiles().stream().allMatch(Replicas::isCoded));
 
-    addServers(List.of("a", "b", "c"), 2 * DISK_BYTES);
+    addServers(THREE_RACKS.subList(0, 6), 2 * DISK_BYTES);
 
     assertDisksBecomeEven();
     assertRowsAreIntact(TABLE);
