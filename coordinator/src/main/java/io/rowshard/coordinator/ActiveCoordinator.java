@@ -1,7 +1,5 @@
 package io.rowshard.coordinator;
 
-import io.rowshard.coordinator.placement.FileMover;
-import io.rowshard.coordinator.placement.SnapshotRunCopies;
 import io.rowshard.coordinator.clock.ClockMonitor;
 import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.health.FailureDetector;
@@ -14,8 +12,10 @@ import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.Balancer;
 import io.rowshard.coordinator.placement.Drainer;
+import io.rowshard.coordinator.placement.FileMover;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
 import io.rowshard.coordinator.placement.RangeSplitter;
+import io.rowshard.coordinator.placement.SnapshotRunCopies;
 import io.rowshard.coordinator.replica.MetadataReplication;
 import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.coordinator.service.AdminService;

@@ -1,6 +1,5 @@
 package io.rowshard.coordinator;
 
-import io.rowshard.protocol.proto.FileMoveStatus;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Counter;
@@ -11,6 +10,7 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.service.ClusterReport;
 import io.rowshard.protocol.proto.ClockStatus;
+import io.rowshard.protocol.proto.FileMoveStatus;
 import io.rowshard.protocol.proto.ReplicaStatus;
 import io.rowshard.protocol.proto.ServerInfo;
 import java.util.function.ToDoubleFunction;

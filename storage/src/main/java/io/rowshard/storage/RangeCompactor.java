@@ -439,7 +439,10 @@ final class RangeCompactor implements CompactionJobSource {
     FileInfo file = run.getInfo().getFile();
     List<Run> inputs = List.of(run);
     boolean isTrim = serverIds.isEmpty();
-    if (isClosed || inputRuns.contains(run) || failures.containsKey(run) || scheduler.isRepairing()) {
+    if (isClosed
+        || inputRuns.contains(run)
+        || failures.containsKey(run)
+        || scheduler.isRepairing()) {
       return FileCopy.refuseMove(file.getFileId(), "other jobs go first");
     }
     if (lastUnpurgedRun != null || (dueMerge != null && dueMerge.inputs.contains(run))) {

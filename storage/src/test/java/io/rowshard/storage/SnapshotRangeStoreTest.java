@@ -72,6 +72,18 @@ class SnapshotRangeStoreTest {
   }
 
   @Test
+  void moveYieldsToARepairOfAnotherRun() {
+    fixture.files.damagedFileIds.add(1L);
+    fixture.simulation.runUntil(() -> fixture.engine.getRepairBacklogRunCount() > 0);
+
+    assertThat(fixture.store.moveFile(2, List.of(4, 5, 6))).isCompletedExceptionally();
+
+    fixture.compact();
+    FileInfo copy = fixture.simulation.await(fixture.store.moveFile(2, List.of(4, 5, 6)));
+    assertThat(listFileIds()).containsExactly(5L, copy.getFileId(), 3L, 4L);
+  }
+
+  @Test
   void closeCancelsARunningRepair() {
     fixture.files.damagedFileIds.addAll(List.of(1L, 2L));
     fixture.simulation.runUntil(() -> fixture.files.openWriterCount > 0);

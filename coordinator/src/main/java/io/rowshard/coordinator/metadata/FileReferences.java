@@ -1,7 +1,5 @@
 package io.rowshard.coordinator.metadata;
 
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import com.google.common.collect.Lists;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
@@ -13,12 +11,14 @@ import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -49,7 +49,8 @@ public final class ManifestSnapshot {
           }
         };
     listSegments().forEach(collector);
-    listRanges().forEach(range -> Manifests.listReplicatedFiles(range.getManifest()).forEach(collector));
+    listRanges()
+        .forEach(range -> Manifests.listReplicatedFiles(range.getManifest()).forEach(collector));
     return fileIdsByServer;
   }
 

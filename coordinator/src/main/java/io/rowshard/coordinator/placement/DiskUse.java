@@ -15,9 +15,9 @@ import java.util.TreeSet;
  * that referenced files take, and its capacity is their size plus the free space. Disks of equal
  * fill thus become full together, whatever their sizes and whatever else they hold.
  *
- * <p>The stored bytes come from the metadata, so garbage and unfinished files hardly affect a fill.
- * Every worthwhile move lowers the sum of {@code storedBytes² / capacityBytes}, so constant data
- * causes no cycle of moves.
+ * <p>The stored bytes come from the metadata, so garbage and unfinished files affect no fill. Every
+ * worthwhile move lowers the sum of {@code storedBytes² / capacityBytes}, so constant data causes
+ * no cycle of moves.
  */
 final class DiskUse {
   /** Moves start when two fills differ by this share of the mean fill. They stop at half of it. */
@@ -30,10 +30,10 @@ final class DiskUse {
     private final double capacityBytes;
     private long storedBytes;
 
-    Disk(int serverId, long storedBytes, long freeBytes, boolean isTarget) {
+    Disk(int serverId, long storedBytes, long capacityBytes, boolean isTarget) {
       this.serverId = serverId;
       this.storedBytes = storedBytes;
-      this.capacityBytes = Math.max(1, (double) storedBytes + (double) freeBytes);
+      this.capacityBytes = (double) Math.max(1, capacityBytes);
       this.isTarget = isTarget;
     }
 

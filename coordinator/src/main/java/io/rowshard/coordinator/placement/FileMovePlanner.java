@@ -19,14 +19,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Plans one round of moves that even out the {@link DiskUse}. It shares no mutable state with the
  * event loop, and runs on a background thread.
  *
  * <p>A coded file moves up to three shards. A replicated file moves whole, to a copyset that other
- * files already use, so that moves do not raise the chance that three failures lose a file.
+ * files already use, so that moves do not raise the chance that three failures lose a file. A new
+ * copyset is the last resort.
  */
 final class FileMovePlanner {
   /** Further moves of a server would only wait for these, and be decided too early. */
@@ -37,7 +37,8 @@ final class FileMovePlanner {
 
   private final DiskUse disks;
   private final Topology topology;
-  private final ListMultimap<Integer, List<Integer>> copysetsByServerId = ArrayListMultimap.create();
+  private final ListMultimap<Integer, List<Integer>> copysetsByServerId =
+      ArrayListMultimap.create();
   private final Int2IntOpenHashMap moveCountsByServerId = new Int2IntOpenHashMap();
   private final List<FileMove> moves = new ArrayList<>();
 
@@ -60,10 +61,17 @@ final class FileMovePlanner {
         .listSegments()
         .forEach(segment -> copysets.add(segment.getServerIdsList().stream().sorted().toList()));
     copysets.forEach(this::addCopyset);
-    files.getCandidates().stream().filter(Candidate::canCopy).forEach(this::planMove);
+    List<Candidate> copyable = files.getCandidates().stream().filter(Candidate::canCopy).toList();
+    copyable.forEach(this::planMove);
     if (moves.isEmpty()) {
       // A trim rewrites the whole run, and leaves files that a later round can copy.
       files.getCandidates().stream().filter(Candidate::canTrim).forEach(this::planMove);
+    }
+    if (moves.isEmpty()) {
+      for (Candidate candidate : copyable) {
+        createCopyset(candidate.file);
+        planMove(candidate);
+      }
     }
     return moves;
   }
@@ -71,12 +79,17 @@ final class FileMovePlanner {
   /** A file with an absent or leaving holder is left to the repair. */
   private boolean isUseful(FileInfo file) {
     return disks.containsAll(file.getServerIdsList())
-        && file.getServerIdsList().stream()
-            .anyMatch(id -> disks.canRelieve(disks.getDisk(id), /* hasStarted= */ true));
+        && canRelieveHolder(file, /* hasStarted= */ true);
+  }
+
+  private boolean canRelieveHolder(FileInfo file, boolean hasStarted) {
+    return file.getServerIdsList().stream()
+        .anyMatch(serverId -> disks.canRelieve(disks.getDisk(serverId), hasStarted));
   }
 
   private void addCopyset(List<Integer> copyset) {
     if (disks.containsAll(copyset)
+        && !copysetsByServerId.containsEntry(copyset.get(0), copyset)
         && copyset.stream().allMatch(serverId -> disks.getDisk(serverId).isTarget)
         && !topology.hasSharedMachine(copyset)
         && topology.countRacks(copyset) >= topology.getTargetRackCount()) {
@@ -86,7 +99,7 @@ final class FileMovePlanner {
 
   private void planMove(Candidate candidate) {
     FileInfo file = candidate.file;
-    List<Integer> serverIds = Replicas.isCoded(file) ? chooseShardHolders(file) : chooseCopyset(file);
+    List<Integer> serverIds = Replicas.isCoded(file) ? replaceHolders(file) : chooseCopyset(file);
     if (serverIds.equals(file.getServerIdsList())) {
       return;
     }
@@ -107,7 +120,7 @@ final class FileMovePlanner {
   }
 
   /** Returns the holders of {@code file}, with the fullest ones replaced where that is a gain. */
-  private List<Integer> chooseShardHolders(FileInfo file) {
+  private List<Integer> replaceHolders(FileInfo file) {
     List<Integer> serverIds = new ArrayList<>(file.getServerIdsList());
     List<Disk> sources =
         serverIds.stream()
@@ -118,7 +131,7 @@ final class FileMovePlanner {
     int movedCount = 0;
     for (Disk source : sources) {
       if (movedCount < Limits.SHARD_COUNT - Limits.DATA_SHARD_COUNT
-          && replaceShardHolder(file, serverIds, source)) {
+          && replaceHolder(file, serverIds, source)) {
         movedCount++;
       }
     }
@@ -126,13 +139,13 @@ final class FileMovePlanner {
   }
 
   /** Replaces {@code source} in {@code serverIds} with the emptiest target that the racks allow. */
-  private boolean replaceShardHolder(FileInfo file, List<Integer> serverIds, Disk source) {
+  private boolean replaceHolder(FileInfo file, List<Integer> serverIds, Disk source) {
     int index = serverIds.indexOf(source.serverId);
-    long shardBytes = Replicas.computeHolderBytes(file);
+    long holderBytes = Replicas.computeHolderBytes(file);
     boolean hasSkippedTarget = false;
     for (Disk target : disks.getTargets()) {
       // Bytes that go to a disk above the mean, for want of a better one now, would move again.
-      if (disks.computeGain(List.of(source.serverId), List.of(target.serverId), shardBytes) <= 0
+      if (disks.computeGain(List.of(source.serverId), List.of(target.serverId), holderBytes) <= 0
           || (hasSkippedTarget && !disks.isBelowMean(target))) {
         break;
       }
@@ -159,9 +172,6 @@ final class FileMovePlanner {
             .limit(MAX_COPYSET_TARGET_COUNT)
             .toList();
     for (Disk target : targets) {
-      if (!copysetsByServerId.containsKey(target.serverId)) {
-        createCopyset(target);
-      }
       for (List<Integer> copyset : copysetsByServerId.get(target.serverId)) {
         double gain = disks.computeGain(file.getServerIdsList(), copyset, file.getLength());
         if (gain > bestGain && Replicas.isSafeMove(file, copyset, topology)) {
@@ -173,21 +183,15 @@ final class FileMovePlanner {
     return best;
   }
 
-  /** A server has no usable copyset if all its peers are full, as when a full cluster grows. */
-  private void createCopyset(Disk first) {
-    List<Integer> copyset = new ArrayList<>(List.of(first.serverId));
-    for (Disk target : disks.getTargets()) {
-      List<Integer> extended =
-          Stream.concat(copyset.stream(), Stream.of(target.serverId)).sorted().toList();
-      int missingCount = Limits.REPLICA_COUNT - extended.size();
-      if (!topology.hasSharedMachine(extended)
-          && topology.countRacks(extended) + missingCount >= topology.getTargetRackCount()) {
-        copyset = extended;
-        if (missingCount == 0) {
-          addCopyset(copyset);
-          return;
-        }
-      }
+  /**
+   * Adds a copyset for {@code file} if no known one is a gain. All peers of a new server may be
+   * full, and the known copysets may join each empty server to a full one.
+   */
+  private void createCopyset(FileInfo file) {
+    if (!Replicas.isCoded(file)
+        && canRelieveHolder(file, /* hasStarted= */ false)
+        && chooseCopyset(file).equals(file.getServerIdsList())) {
+      addCopyset(replaceHolders(file).stream().sorted().toList());
     }
   }
 }

@@ -3,6 +3,7 @@ package io.rowshard.coordinator.placement;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.EvictingQueue;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.CoordinatorMetrics;
 import io.rowshard.coordinator.metadata.FileReferences;
@@ -26,6 +27,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -60,6 +63,7 @@ public final class FileMover {
   /** Racks or shared files can keep disks uneven. Each empty plan doubles the time to the next. */
   private static final int MAX_BACKOFF_DOUBLINGS = 4;
 
+  private static final int CAPACITY_SAMPLE_COUNT = 5;
   private static final long LOG_INTERVAL_NANOS = MINUTES.toNanos(1);
   private static final long KEEP_ALIVE_NANOS = SECONDS.toNanos(5);
   private static final long CALL_TIMEOUT_NANOS = MINUTES.toNanos(30);
@@ -102,6 +106,10 @@ public final class FileMover {
   private final Map<Log, Owner> owners = new LinkedHashMap<>();
   private final Set<StartedMove> startedMoves = new LinkedHashSet<>();
   private final Int2IntOpenHashMap runningCountsByServerId = new Int2IntOpenHashMap();
+
+  /** One for each recent round. Not iterated. */
+  private final Map<Server, EvictingQueue<Long>> capacitySamples = new HashMap<>();
+
   private long nextRoundNanos;
   private long nextPlanNanos;
   private long planExpiryNanos;
@@ -203,7 +211,7 @@ public final class FileMover {
             new DiskUse.Disk(
                 server.id,
                 files.getStoredBytes(server.id),
-                server.contact.getHeartbeat().getDiskFreeBytes(),
+                sampleCapacityBytes(server),
                 canReceive(server)));
       }
     }
@@ -216,6 +224,18 @@ public final class FileMover {
       }
     }
     return model;
+  }
+
+  /**
+   * Returns the highest recent sum of stored and free bytes. Unfinished copies and the garbage of
+   * finished ones lower it for some seconds, which would make the next round overshoot.
+   */
+  private long sampleCapacityBytes(Server server) {
+    EvictingQueue<Long> samples =
+        capacitySamples.computeIfAbsent(
+            server, unused -> EvictingQueue.create(CAPACITY_SAMPLE_COUNT));
+    samples.add(files.getStoredBytes(server.id) + server.contact.getHeartbeat().getDiskFreeBytes());
+    return Collections.max(samples);
   }
 
   private static boolean isActive(Server server) {

@@ -80,13 +80,17 @@ final class MovableFiles {
 
   /** Samples the files of {@code ranges} for which {@code isUseful} holds. */
   MovableFiles(
-      List<RangeRecord> ranges, IntSet snapshotTableIds, Predicate<FileInfo> isUseful, Random random) {
+      List<RangeRecord> ranges,
+      IntSet snapshotTableIds,
+      Predicate<FileInfo> isUseful,
+      Random random) {
     sampleFiles(ranges, isUseful, random);
     double meanLength =
         candidates.stream().mapToLong(each -> each.file.getLength()).average().orElse(0);
     candidates.removeIf(each -> (double) each.file.getLength() < MIN_LENGTH_SHARE * meanLength);
     if (!candidates.isEmpty()) {
-      ranges.forEach(range -> recordReferences(range, snapshotTableIds.contains(range.getTableId())));
+      ranges.forEach(
+          range -> recordReferences(range, snapshotTableIds.contains(range.getTableId())));
     }
   }
 

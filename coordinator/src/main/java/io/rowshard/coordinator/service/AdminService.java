@@ -1,6 +1,5 @@
 package io.rowshard.coordinator.service;
 
-import io.rowshard.coordinator.placement.FileMover;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.clock.ClockMonitor;
@@ -14,6 +13,7 @@ import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.Balancer;
+import io.rowshard.coordinator.placement.FileMover;
 import io.rowshard.coordinator.replica.ReplicaOperation;
 import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.protocol.Limits;

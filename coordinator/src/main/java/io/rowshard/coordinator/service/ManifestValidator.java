@@ -1,6 +1,5 @@
 package io.rowshard.coordinator.service;
 
-import io.rowshard.protocol.proto.ServerInfo;
 import static com.google.common.base.Throwables.getRootCause;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ReplicaId;
+import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import java.io.UncheckedIOException;

@@ -1,6 +1,5 @@
 package io.rowshard.segment.writer;
 
-import io.rowshard.segment.peer.CopysetRotation;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.FileInfo;
@@ -11,6 +10,7 @@ import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.segment.context.SegmentContext;
+import io.rowshard.segment.peer.CopysetRotation;
 import io.rowshard.segment.peer.ShardPlacement;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -146,7 +146,12 @@ public final class ReplicatedFileWriter implements SegmentService.Writer {
     private RunWriter createRunWriter(WriteClass writeClass) {
       RunWriter runWriter =
           new RunWriter(
-              context, writer, writeClass, latenessPolicy, copysetRotation::chooseRotation, runWriters::remove);
+              context,
+              writer,
+              writeClass,
+              latenessPolicy,
+              copysetRotation::chooseRotation,
+              runWriters::remove);
       runWriters.add(runWriter);
       if (writeClass.isFlush()) {
         flushFailures.observeFlush(runWriter.getResult());

@@ -1,6 +1,5 @@
 package io.rowshard.segment.writer;
 
-import java.util.function.IntSupplier;
 import static com.google.common.base.Preconditions.checkState;
 import static io.rowshard.runtime.Disk.BLOCK_BYTES;
 import static io.rowshard.segment.format.RunFormat.CONTENT_BYTES;
@@ -27,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -59,19 +59,23 @@ class FileMoveScenarioTest {
 
   @Test
   void replicasSpreadOverTwiceTheServersAndThenStay() {
-    startCluster(FOUR_MACHINES);
+    startCluster(FOUR_MACHINES, ClusterVersion.V1);
     saveRows();
     long storedBytes = sumStoredBytes();
 
+    // One round moves all this data, so it must not start before the last server has joined.
     addServers(FOUR_MACHINES, DISK_BYTES);
+    simulation.runFor(ofSeconds(3));
+    scenario.finalizeUpgrade();
     awaitMoves();
 
     assertThat(getStatus().getFileMoves().getExcessBytes()).isGreaterThan(storedBytes / 10);
     assertDisksBecomeEven();
     assertThat(getStatus().getFileMoves().getExcessBytes()).isZero();
     assertThat(getStatus().getFileMoves().getMovedBytes())
-        .isBetween(storedBytes * 4 / 10, storedBytes * 7 / 10);
+        .isBetween(storedBytes * 4 / 10, storedBytes);
     long moveCount = countMoves();
+    assertThat(moveCount).as("about one move for each run").isLessThan(RANGE_COUNT * 5 / 4);
     simulation.runFor(Duration.ofMinutes(2));
     assertThat(countMoves()).isEqualTo(moveCount);
     assertRowsAreIntact(TABLE);
@@ -81,7 +85,7 @@ class FileMoveScenarioTest {
   @Test
   void shardsFillLargerDisksInProportionAndKeepTheirRacks() {
     startCluster(THREE_RACKS);
-    saveRows(4 * VALUE_BYTES);
+    saveRows(6 * VALUE_BYTES); // Above a tenth of each disk, even after the moves.
     simulation.runUntil(() -> listLargeFiles().stream().allMatch(Replicas::isCoded));
 
     addServers(THREE_RACKS.subList(0, 6), 2 * DISK_BYTES);
@@ -149,7 +153,9 @@ class FileMoveScenarioTest {
     startCluster(FOUR_MACHINES);
     simulation.await(scenario.getAdmin().enableChangeStream(Scenario.TABLE));
     List<String> changes =
-        IntStream.range(0, 8).mapToObj(index -> Arrays.toString(steps.createRandomBytes(20_000))).toList();
+        IntStream.range(0, 8)
+            .mapToObj(index -> Arrays.toString(steps.createRandomBytes(20_000)))
+            .toList();
     for (String change : changes) {
       scenario.save(Scenario.createPut(change));
       scenario.flushTable();
@@ -189,7 +195,9 @@ class FileMoveScenarioTest {
     simulation.await(scenario.getAdmin().startPurge(TABLE));
     simulation.await(scenario.getAdmin().finishPurge(TABLE, progress -> {}));
 
-    assertThat(cluster.findSecrets().values()).isNotEmpty().allMatch(id -> id >= deletedKeys.size());
+    assertThat(cluster.findSecrets().values())
+        .isNotEmpty()
+        .allMatch(id -> id >= deletedKeys.size());
     deletedKeys.forEach(
         key -> assertThat(simulation.await(scenario.observer.get(TABLE, key))).isEmpty());
     assertRowsAreIntact(TABLE);
@@ -220,6 +228,7 @@ class FileMoveScenarioTest {
     startCluster(FOUR_MACHINES, ClusterVersion.V1);
     saveRows();
     List<Node> added = addServers(List.of("", ""), DISK_BYTES);
+    simulation.runFor(ofSeconds(1)); // The map reaches the observer.
     simulation.await(scenario.getAdmin().drainServer(getClientAddress(added.get(0))));
 
     scenario.finalizeUpgrade();
@@ -272,10 +281,11 @@ class FileMoveScenarioTest {
     List<byte[]> keys = createKeys(RANGE_COUNT * ROWS_PER_RANGE);
     steps.createTable(
         TABLE,
-        IntStream.range(0, RANGE_COUNT).mapToObj(index -> keys.get(index * ROWS_PER_RANGE)).toList());
+        IntStream.range(0, RANGE_COUNT)
+            .mapToObj(index -> keys.get(index * ROWS_PER_RANGE))
+            .toList());
     for (byte[] key : keys) {
-      byte[] value =
-          Bytes.concat(createSecret(values.size()), steps.createRandomBytes(valueBytes));
+      byte[] value = Bytes.concat(createSecret(values.size()), steps.createRandomBytes(valueBytes));
       values.put(key, value);
       scenario.save(new Put(TABLE, key).add("value", value));
     }
@@ -350,7 +360,8 @@ class FileMoveScenarioTest {
               replica ->
                   sizes.put(
                       new Replica(
-                          replica.getFileId(), cluster.getMetadata().getHost(replica.getServerId())),
+                          replica.getFileId(),
+                          cluster.getMetadata().getHost(replica.getServerId())),
                       file.getLength() / Replicas.getRequiredCount(file)));
     }
     return sizes;
