@@ -15,8 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Closes the loop between the coordinator and servers whose delay depends on their ranges. */
 class SlowServerTest {
@@ -65,9 +63,6 @@ class SlowServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A severe delay evicts a server that could serve most of its ranges",
-      withExceptions = MultipleFailuresError.class)
   void severelyOverloadedServerShedsOnlyWhatItMust() {
     ControlPlane cluster = new ControlPlane(6, 120);
     runWithDelays(cluster, 40, (index, rangeCount) -> index == 0 && rangeCount > 16 ? 800 : 10);
@@ -162,9 +157,6 @@ class SlowServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Shedding overshoots, and overloads the servers that receive the ranges",
-      withExceptions = MultipleFailuresError.class)
   void fleetWithoutSpareCapacitySettles() {
     ControlPlane cluster = createFleet();
     IntBinaryOperator delays = createDelaysWithoutSpareCapacity();

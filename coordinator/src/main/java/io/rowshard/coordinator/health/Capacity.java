@@ -19,23 +19,25 @@ public record Capacity(double share, double delayScore, boolean isShedding, doub
 
   private static final double SLOW_SCORE = 0.5;
 
-  /** The share falls from 1 to 0 in this time, divided by the delay's ratio to its limit. */
-  private static final double FALL_TIMEOUTS = 3;
+  /** A smaller loss is within the balancer's tolerance, and would move no range. */
+  private static final double MIN_LOST_SHARE = 0.1;
 
-  private static final double MAX_DELAY_RATIO = 3;
+  /** The lost share grows by this multiple of itself in a slow timeout. */
+  private static final double LOSS_GROWTH_RATE = 1.7;
 
   /**
-   * Accounts for {@code elapsedTimeouts} with a delay of {@code delayRatio} times its limit. A
-   * ratio of 0 keeps the share.
+   * Accounts for {@code elapsedTimeouts} with a high delay. Its height does not tell how much load
+   * is too much, because any overload fills the queues. So the loss grows exponentially, and
+   * overshoots by a part of what it must lose.
    */
-  Capacity addHighDelay(double elapsedTimeouts, double delayRatio, boolean isSevere) {
+  Capacity addHighDelay(double elapsedTimeouts, boolean mayShed, boolean isSevere) {
     double score = delayScore + elapsedTimeouts;
-    double lostShare =
-        Math.max(0, score - 1) * Math.min(delayRatio, MAX_DELAY_RATIO) / FALL_TIMEOUTS;
+    boolean isFalling = mayShed && score > 1;
+    double lostShare = Math.max(MIN_LOST_SHARE, (1 - share) * (1 + LOSS_GROWTH_RATE * (score - 1)));
     return new Capacity(
-        Math.max(0, share - lostShare),
+        isFalling ? Math.max(0, 1 - lostShare) : share,
         Math.min(1, score),
-        isShedding || lostShare > 0,
+        isShedding || isFalling,
         Math.max(0, severeTimeouts + (isSevere ? elapsedTimeouts : -elapsedTimeouts)));
   }
 
@@ -45,8 +47,9 @@ public record Capacity(double share, double delayScore, boolean isShedding, doub
     return new Capacity(share, score, isShedding && score > 0, 0);
   }
 
-  Capacity addShare(double addedShare) {
-    return new Capacity(Math.min(1, share + addedShare), delayScore, isShedding, severeTimeouts);
+  /** Regains {@code fraction} of the lost share. */
+  Capacity regainShare(double fraction) {
+    return new Capacity(1 - (1 - share) * (1 - fraction), delayScore, isShedding, severeTimeouts);
   }
 
   /** Returns whether the delay has recently been high, so that the server gets no more load. */

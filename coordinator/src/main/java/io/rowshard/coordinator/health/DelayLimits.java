@@ -7,16 +7,18 @@ import java.util.List;
  * so that a delay which many servers share moves no range.
  *
  * @param highMillis above this, a server is slow
- * @param severeMillis above this, planned moves would take longer than a recovery
+ * @param severeMillis above this, the delay is longer than the stall of an eviction
+ * @param recoveryMillis up to this, a recovery or a planned move may only be waiting for the common load
  * @param stallMillis up to this, a commit may only be waiting for the common load
  * @param busyRowsPerSecond above this rate a server is exempt, because its ranges would delay any
  *     other too. The balancer moves those that can help.
  */
-record DelayLimits(long highMillis, long severeMillis, long stallMillis, double busyRowsPerSecond) {
+record DelayLimits(long highMillis, long severeMillis, long recoveryMillis, long stallMillis, double busyRowsPerSecond) {
   private static final int MIN_HIGH_MILLIS = 100;
   private static final int HIGH_TO_QUARTILE_RATIO = 2;
-  private static final int MIN_SEVERE_MILLIS = 300;
+  private static final int MIN_SEVERE_MILLIS = 1000;
   private static final int SEVERE_TO_QUARTILE_RATIO = 8;
+  private static final int RECOVERY_TO_QUARTILE_RATIO = 16;
   private static final int STALL_TO_QUARTILE_RATIO = 5;
   private static final double BUSY_TO_MEAN_RATIO = 2;
   private static final double MIN_BUSY_ROWS_PER_SECOND = 5000;
@@ -32,6 +34,7 @@ record DelayLimits(long highMillis, long severeMillis, long stallMillis, double 
     return new DelayLimits(
         (long) Math.max(MIN_HIGH_MILLIS, HIGH_TO_QUARTILE_RATIO * quartileMillis),
         (long) Math.max(MIN_SEVERE_MILLIS, SEVERE_TO_QUARTILE_RATIO * quartileMillis),
+        (long) (RECOVERY_TO_QUARTILE_RATIO * quartileMillis),
         (long) (STALL_TO_QUARTILE_RATIO * quartileMillis),
         Math.max(MIN_BUSY_ROWS_PER_SECOND, BUSY_TO_MEAN_RATIO * meanRate));
   }

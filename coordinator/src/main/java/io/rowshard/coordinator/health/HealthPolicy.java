@@ -35,20 +35,17 @@ final class HealthPolicy {
   /** A recovering server's timeouts are this many times longer, or evictions could cascade. */
   private static final int RECOVERING_FACTOR = 4;
 
-  /**
-   * An eviction stalls its ranges for longer where all servers have longer delays, so a severe
-   * delay must first last this many times its limit.
-   */
-  private static final int RECOVERY_TO_SEVERE_RATIO = 2;
-
   /** In slow timeouts. By default it just exceeds the two reports in which one pause can appear. */
   private static final double SEVERE_TIMEOUTS = 1.0 / 3;
 
   /** A server that has lost its whole capacity has this many further quarantines. */
   private static final int LOST_CAPACITY_QUARANTINES = 2;
 
-  /** A server regains its whole capacity in this many times its quarantine. */
-  private static final int REGAIN_QUARANTINES = 2;
+  /**
+   * A server regains its capacity in this many times the shortest quarantine. One that has lost little is
+   * near its limit, and so approaches it slowly.
+   */
+  private static final int REGAIN_QUARANTINES = 6;
 
   /**
    * Everything that one evaluation passes to the next.
@@ -127,6 +124,8 @@ final class HealthPolicy {
   /** Returns the symptoms of servers that send heartbeats, the worst first. */
   private List<Symptom> listSymptoms() {
     long slowTimeoutNanos = config.slowTimeoutNanos();
+    // Where all servers have long delays, moves are slow and an eviction stalls its ranges for long.
+    long recoveryNanos = MILLISECONDS.toNanos(delayLimits.recoveryMillis());
     return List.of(
         new Symptom(
             Cause.LOG_STALL,
@@ -144,7 +143,7 @@ final class HealthPolicy {
                     : 0,
             Math.max(
                 (long) (SEVERE_TIMEOUTS * (double) slowTimeoutNanos),
-                RECOVERY_TO_SEVERE_RATIO * MILLISECONDS.toNanos(delayLimits.severeMillis()))),
+                recoveryNanos)),
         // A planned move depends on its owner's speed, and an eviction does not.
         new Symptom(
             Cause.SHED_TIMEOUT,
@@ -152,7 +151,7 @@ final class HealthPolicy {
                 member.health.capacity().isShedding() && !isSingleStall(member)
                     ? member.observed.moveStallNanos()
                     : 0,
-            slowTimeoutNanos * 3 / 4));
+            Math.max(slowTimeoutNanos * 3 / 4, recoveryNanos)));
   }
 
   private void updateCondition(Member member) {
@@ -189,22 +188,21 @@ final class HealthPolicy {
     if (member.observed.liveness().isAtLeast(Liveness.UNREACHABLE) || isSingleStall(member)) {
       next =
           previous.addHighDelay(
-              /* elapsedTimeouts= */ 0, /* delayRatio= */ 0, /* isSevere= */ false);
+              /* elapsedTimeouts= */ 0, /* mayShed= */ false, /* isSevere= */ false);
     } else if (delayLimits.isDelayHigh(member.observed)) {
       next =
           previous.addHighDelay(
               elapsedTimeouts / (isRecovering(member) ? RECOVERING_FACTOR : 1),
-              mayShed && !member.observed.leaving()
-                  ? (double) member.observed.delayMillis() / delayLimits.highMillis()
-                  : 0,
+              mayShed && !member.observed.leaving(),
               member.observed.lastDelayMillis() > delayLimits.severeMillis());
     } else {
       next = previous.addNormalDelay(elapsedTimeouts);
       if (!previous.isSlow() && previous.share() < 1 && nowNanos >= quarantine.endNanos()) {
+        long remainingNanos =
+            quarantine.endNanos() + REGAIN_QUARANTINES * config.quarantineNanos() - nowNanos;
         next =
-            next.addShare(
-                (double) elapsedNanos
-                    / Math.max(1, REGAIN_QUARANTINES * quarantine.durationNanos()));
+            next.regainShare(
+                remainingNanos <= 0 ? 1 : (double) elapsedNanos / (elapsedNanos + remainingNanos));
       }
     }
     member.health = member.health.withCapacity(next);

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Runs the policy alone for 60 s. An event is {@code SECONDS SYMPTOM SERVERS}, and lasts until the
+ * Runs the policy alone for 150 s. An event is {@code SECONDS SYMPTOM SERVERS}, and lasts until the
  * same server's next one. Each server starts with 20 ranges. A size of {@code 12/3} means 12
  * servers in 3 racks of consecutive IDs, and {@code 4+2+2} gives each rack's size. {@code by 4}
  * puts four servers on each machine. {@code DECOMMISSIONED} in place of a symptom holds for the
@@ -49,6 +49,8 @@ final class HealthPolicyTest {
     LATE,
     /** Late, and releases no range. */
     STUCK,
+    /** Its delay is 800 ms, and it releases no range. */
+    STUCK_UNDER_LOAD,
     /** Slow, with many times the mean load. */
     BUSY
   }
@@ -93,12 +95,13 @@ final class HealthPolicyTest {
           slow servers go in rounds       |  8 | 5 SLOW 0-1                        | 5.6 SEVERE_DELAY 0, 7.0 SHED 1, 7.1 SEVERE_DELAY 1
           late server                     |  6 | 5 LATE 0                          | 7.0 SHED 0
           briefly late server             |  6 | 5 LATE 0, 6.75 NONE 0             | none
-          slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_50 0, 52.3 FULL 0
-          late again after its return     |  6 | 2 LATE 0, 5.5 NONE 0, 30 LATE 0, 32.75 NONE 0 | 4.0 SHED 0, 9.4 KEEP_50 0, 32.0 SHED 0, 36.6 KEEP_27 0
+          slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_70 0, 88.5 FULL 0
+          late again after its return     |  6 | 2 LATE 0, 5.5 NONE 0, 30 LATE 0, 32.75 NONE 0 | 4.0 SHED 0, 9.4 KEEP_70 0, 32.0 SHED 0, 36.6 KEEP_49 0, 137.3 FULL 0
           slow server releases nothing    |  6 | 5 STUCK 0                         | 7.0 SHED 0, 8.5 SHED_TIMEOUT 0
+          no release under a common load  |  6 | 5 LATE 1-5, 5 STUCK_UNDER_LOAD 0  | 7.0 SHED 0, 10.3 SHED_TIMEOUT 0
           all servers slow                |  6 | 5 SLOW 0-5                        | none
           all servers late                |  6 | 5 LATE 0-5                        | none
-          shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_67 0, 39.6 FULL 0
+          shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_80 0, 86.0 FULL 0
           one after another becomes late  |  8 | 5 LATE 0, 15 LATE 1, 25 SLOW 2, 35 SLOW 3 | 7.0 SHED 0, 17.0 SHED 1, 25.6 SEVERE_DELAY 2, 40.8 SEVERE_DELAY 3
           load saturates a third          | 12 | 5 SLOW 0-3                        | none
           long commit under a common load |  4 | 5 SLOW 0-3, 6 STALLED 0, 10 SLOW 0 | none
@@ -161,7 +164,7 @@ final class HealthPolicyTest {
     Map<String, List<String>> actionLog = new LinkedHashMap<>();
     HealthPolicy.State state = HealthPolicy.State.INITIAL;
     int evictionMillis = 0;
-    for (int nowMillis = 0; nowMillis <= 60_000; nowMillis += TICK_MILLIS) {
+    for (int nowMillis = 0; nowMillis <= 150_000; nowMillis += TICK_MILLIS) {
       List<Observation> observations = new ArrayList<>();
       for (ScriptedServer server : servers) {
         if (!server.evicted) {
@@ -278,6 +281,7 @@ final class HealthPolicyTest {
               case NONE, HUNG -> 10;
               case STALLED, BLOCKED -> Math.max(delayMillis, ageMillis);
               case LATE, STUCK -> 200;
+              case STUCK_UNDER_LOAD -> 800;
               default -> 2000;
             };
       }
@@ -300,7 +304,7 @@ final class HealthPolicyTest {
           /* lastDelayMillis= */ delayMillis,
           symptom == Symptom.BUSY ? 50_000 : 50 * rangeCount,
           rangeCount,
-          symptom == Symptom.STUCK && shedMillis > 0
+          isStuck() && shedMillis > 0
               ? MILLISECONDS.toNanos(nowMillis - shedMillis)
               : 0,
           /* leaving= */ decommissioned,
@@ -309,6 +313,10 @@ final class HealthPolicyTest {
           /* readsFailing= */ false,
           /* canRangesOpenElsewhere= */ () -> true,
           /* unconfirmedNanos= */ 0);
+    }
+
+    private boolean isStuck() {
+      return symptom == Symptom.STUCK || symptom == Symptom.STUCK_UNDER_LOAD;
     }
 
     private static Liveness getSilenceStage(int ageMillis, Liveness probeResult) {
@@ -322,7 +330,7 @@ final class HealthPolicyTest {
     @Nullable String applyCapacity(Capacity next, int nowMillis) {
       Capacity previous = capacity;
       capacity = next;
-      if (symptom != Symptom.STUCK && !decommissioned) {
+      if (!isStuck() && !decommissioned) {
         rangeCount = (int) Math.round(20 * next.share());
       }
       if (next.isShedding() != previous.isShedding()) {
