@@ -7,7 +7,7 @@ import java.util.List;
  * so that a delay which many servers share moves no range.
  *
  * @param highMillis above this, a server is slow
- * @param severeMillis above this, the delay is longer than the stall of an eviction
+ * @param severeMillis above this, a server is far slower than the others
  * @param recoveryMillis up to this, a recovery or a planned move may only be waiting for the common load
  * @param stallMillis up to this, a commit may only be waiting for the common load
  * @param busyRowsPerSecond above this rate a server is exempt, because its ranges would delay any
@@ -16,8 +16,13 @@ import java.util.List;
 record DelayLimits(long highMillis, long severeMillis, long recoveryMillis, long stallMillis, double busyRowsPerSecond) {
   private static final int MIN_HIGH_MILLIS = 100;
   private static final int HIGH_TO_QUARTILE_RATIO = 2;
-  private static final int MIN_SEVERE_MILLIS = 1000;
+  private static final int MIN_SEVERE_MILLIS = 300;
   private static final int SEVERE_TO_QUARTILE_RATIO = 8;
+  private static final int EVICTION_STALL_MILLIS = 1000;
+
+  /** A planned move takes at least this many round trips and syncs in a row. */
+  private static final int MOVE_STEP_COUNT = 4;
+
   private static final int RECOVERY_TO_QUARTILE_RATIO = 16;
   private static final int STALL_TO_QUARTILE_RATIO = 5;
   private static final double BUSY_TO_MEAN_RATIO = 2;
@@ -37,6 +42,13 @@ record DelayLimits(long highMillis, long severeMillis, long recoveryMillis, long
         (long) (RECOVERY_TO_QUARTILE_RATIO * quartileMillis),
         (long) (STALL_TO_QUARTILE_RATIO * quartileMillis),
         Math.max(MIN_BUSY_ROWS_PER_SECOND, BUSY_TO_MEAN_RATIO * meanRate));
+  }
+
+  /** Returns whether the server's writes, or its planned moves, take longer than an eviction. */
+  boolean isDelaySevere(Observation server) {
+    return server.lastDelayMillis() > severeMillis
+        && Math.max(server.lastDelayMillis(), (long) MOVE_STEP_COUNT * server.stepDelayMillis())
+            > EVICTION_STALL_MILLIS;
   }
 
   boolean isDelayHigh(Observation server) {

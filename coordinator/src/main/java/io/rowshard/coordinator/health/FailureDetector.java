@@ -124,12 +124,12 @@ public final class FailureDetector {
     if (heartbeat.getDiskFull()) {
       contact.recentlyFullUntilNanos = nowNanos + RECENTLY_FULL_NANOS;
     }
-    int delayMillis =
+    contact.stepDelayMillis =
         Ints.max(
-            heartbeat.getMaxWriteLatencyMillis(),
             heartbeat.getLoopDelayMillis(),
             heartbeat.getDiskDelayMillis(),
             heartbeat.getRoundTripMillis());
+    int delayMillis = Math.max(heartbeat.getMaxWriteLatencyMillis(), contact.stepDelayMillis);
     contact.lastDelayMillis = delayMillis;
     contact.meanDelayMillis += (delayMillis - contact.meanDelayMillis) * DELAY_SAMPLE_WEIGHT;
     if (delayMillis >= contact.peakDelayMillis

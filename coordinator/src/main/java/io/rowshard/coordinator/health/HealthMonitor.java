@@ -109,6 +109,7 @@ public final class HealthMonitor {
         contact.heartbeat.getReplicas().getDiskFaulty(),
         contact.peakDelayMillis,
         contact.lastDelayMillis,
+        contact.stepDelayMillis,
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),
         moveStallNanos,

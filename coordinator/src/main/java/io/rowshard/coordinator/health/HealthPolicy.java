@@ -194,7 +194,7 @@ final class HealthPolicy {
           previous.addHighDelay(
               elapsedTimeouts / (isRecovering(member) ? RECOVERING_FACTOR : 1),
               mayShed && !member.observed.leaving(),
-              member.observed.lastDelayMillis() > delayLimits.severeMillis());
+              delayLimits.isDelaySevere(member.observed));
     } else {
       next = previous.addNormalDelay(elapsedTimeouts);
       if (!previous.isSlow() && previous.share() < 1 && nowNanos >= quarantine.endNanos()) {

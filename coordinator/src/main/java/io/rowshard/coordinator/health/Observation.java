@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
  * @param diskFaulty whether its own disk hangs or fails
  * @param delayMillis its highest recent delay of a write, a timer, a sync or a heartbeat
  * @param lastDelayMillis the same in its last heartbeat alone
+ * @param stepDelayMillis the same without writes, whose delay includes their queue
  * @param moveStallNanos for how long its requested moves have made too little progress, or 0
  * @param leaving whether an operator has asked it to give up its ranges
  * @param decommissioned whether it has given up all its ranges and replicas
@@ -38,6 +39,7 @@ record Observation(
     boolean diskFaulty,
     int delayMillis,
     int lastDelayMillis,
+    int stepDelayMillis,
     double rowsPerSecond,
     int rangeCount,
     long moveStallNanos,

@@ -24,6 +24,7 @@ public final class ServerContact {
   long peakNanos;
 
   int lastDelayMillis;
+  int stepDelayMillis;
   double meanDelayMillis;
 
   boolean isLogStalled;

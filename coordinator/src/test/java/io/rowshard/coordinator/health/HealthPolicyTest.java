@@ -45,6 +45,8 @@ final class HealthPolicyTest {
     HUNG,
     /** Its delay is 2 s. */
     SLOW,
+    /** Its event loop is 400 ms late. */
+    STARVED,
     /** Its delay is 200 ms. */
     LATE,
     /** Late, and releases no range. */
@@ -93,6 +95,7 @@ final class HealthPolicyTest {
           slow server                     |  6 | 5 SLOW 0                          | 5.6 SEVERE_DELAY 0
           briefly slow server             |  6 | 5 SLOW 0, 5.625 NONE 0             | none
           slow servers go in rounds       |  8 | 5 SLOW 0-1                        | 5.6 SEVERE_DELAY 0, 7.0 SHED 1, 7.1 SEVERE_DELAY 1
+          starved server                  |  6 | 5 STARVED 0                       | 5.6 SEVERE_DELAY 0
           late server                     |  6 | 5 LATE 0                          | 7.0 SHED 0
           briefly late server             |  6 | 5 LATE 0, 6.75 NONE 0             | none
           slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_70 0, 88.5 FULL 0
@@ -281,6 +284,7 @@ final class HealthPolicyTest {
               case NONE, HUNG -> 10;
               case STALLED, BLOCKED -> Math.max(delayMillis, ageMillis);
               case LATE, STUCK -> 200;
+              case STARVED -> 400;
               case STUCK_UNDER_LOAD -> 800;
               default -> 2000;
             };
@@ -302,6 +306,7 @@ final class HealthPolicyTest {
           symptom == Symptom.HUNG,
           delayMillis,
           /* lastDelayMillis= */ delayMillis,
+          /* stepDelayMillis= */ symptom == Symptom.STARVED ? delayMillis : 10,
           symptom == Symptom.BUSY ? 50_000 : 50 * rangeCount,
           rangeCount,
           isStuck() && shedMillis > 0
