@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -129,6 +130,17 @@ public final class Peers {
           },
           failure -> failCall(link.calls, callId, failure, onFailure));
     }
+  }
+
+  /**
+   * Asks a remote server for a keep-alive, which waits for no disk. The result tells whether any
+   * frame has since arrived on the connection for {@code traffic}.
+   */
+  public BooleanSupplier requestKeepAlive(int serverId, Traffic traffic) {
+    RpcChannel channel = getLink(requireNonNull(map.getServer(serverId)), traffic).channel;
+    long frameCount = channel.getReceivedFrameCount();
+    channel.requestKeepAlive();
+    return () -> channel.getReceivedFrameCount() > frameCount;
   }
 
   /**

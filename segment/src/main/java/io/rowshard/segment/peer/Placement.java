@@ -45,8 +45,11 @@ public final class Placement {
   private static final int INACTIVE_PENALTY = 5;
   private static final int SUSPECT_PENALTY = 10;
 
+  /** For a suspect that may not respond. Even a full disk is better, because it fails at once. */
+  private static final int UNRESPONSIVE_PENALTY = 2 * SUSPECT_PENALTY;
+
   /** One replica that will not respond is worse than any number that may be late. */
-  private static final int SILENT_RACK_PENALTY = (REPLICA_COUNT + 1) * SUSPECT_PENALTY;
+  private static final int SILENT_RACK_PENALTY = (REPLICA_COUNT + 1) * UNRESPONSIVE_PENALTY;
 
   /** What is derived from one version of the map. */
   private record View(
@@ -128,6 +131,9 @@ public final class Placement {
   }
 
   private void recordRackFailure(int serverId) {
+    if (serverId != localServerId) {
+      silentRacks.markUnresponsive(serverId);
+    }
     ServerInfo server = map.getServer(serverId);
     if (server != null && isRemoteRack(server.getRack())) {
       silentRacks.recordFailure(server);
@@ -382,7 +388,9 @@ public final class Placement {
     boolean active = server != null && Topology.acceptsNewFiles(server);
     boolean suspect =
         isSlow(serverId) || lateServers.contains(serverId) || failedServers.contains(serverId);
-    return (active ? 0 : INACTIVE_PENALTY) + (suspect ? SUSPECT_PENALTY : 0);
+    int suspectPenalty =
+        silentRacks.isUnresponsive(serverId) ? UNRESPONSIVE_PENALTY : SUSPECT_PENALTY;
+    return (active ? 0 : INACTIVE_PENALTY) + (suspect ? suspectPenalty : 0);
   }
 
   /** Returns a new list of the servers that can receive a replica. */

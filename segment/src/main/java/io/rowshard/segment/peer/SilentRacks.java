@@ -4,6 +4,8 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.ServerInfo;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,15 +23,27 @@ public final class SilentRacks {
       LinkedHashMultimap.create();
   private final Set<String> silentRacks = new LinkedHashSet<>();
 
+  /** The servers of any rack that have not responded since they were late or failed. */
+  private final IntSet unresponsiveServerIds = new IntOpenHashSet();
+
   SilentRacks(ClusterMap map) {
     this.map = map;
   }
 
   public void recordResponse(ServerInfo server) {
+    unresponsiveServerIds.remove(server.getServerId());
     if (!unresponsiveMachinesByRack.isEmpty()) {
       unresponsiveMachinesByRack.removeAll(server.getRack());
       silentRacks.remove(server.getRack());
     }
+  }
+
+  void markUnresponsive(int serverId) {
+    unresponsiveServerIds.add(serverId);
+  }
+
+  boolean isUnresponsive(int serverId) {
+    return unresponsiveServerIds.contains(serverId);
   }
 
   void recordFailure(ServerInfo server) {

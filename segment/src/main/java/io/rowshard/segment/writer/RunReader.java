@@ -3,6 +3,8 @@ package io.rowshard.segment.writer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.rowshard.segment.format.RunFormat.MAX_READ_BYTES;
 import static java.util.Comparator.comparingInt;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
@@ -29,15 +31,20 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads runs, from the local replica if there is a healthy one. It asks the next replica as soon as
- * one fails, or, for a foreground read, in addition when one is late.
+ * one fails, or, for a foreground read, in addition when one is late. A foreground read holds
+ * memory that other ranges need, so it waits for slow holders, but not for silent ones.
  */
 final class RunReader {
   /** The least transfer time allowed before a read counts as late: 100 MB/s. */
   private static final int MIN_NANOS_PER_BYTE = 10;
+
+  /** How much longer than a late read a keep-alive may take. It exceeds a garbage collection. */
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(500);
 
   // The highest results of rankReplica for a live server that was only late, and that has failed.
   static final int LATE_RANK = 3;
@@ -184,6 +191,7 @@ final class RunReader {
     private final ReadRunRequest request;
     private final List<Integer> serverIds;
     private final List<String> failures = new ArrayList<>(0);
+    private final List<Integer> pendingServerIds = new ArrayList<>(1);
     private int askedCount;
     private EventLoop.@Nullable Timer hedgeTimer;
 
@@ -208,6 +216,7 @@ final class RunReader {
 
     private void askNextReplica() {
       int serverId = serverIds.get(askedCount++);
+      pendingServerIds.add(serverId);
       IOException refusal = unresponsiveHolders.findRefusal(serverId, request);
       if (refusal != null) {
         context.loop().execute(() -> onFailure(serverId, refusal));
@@ -241,6 +250,48 @@ final class RunReader {
                       context.metrics().hedgedReads.increment();
                       askNextReplica();
                     });
+      } else {
+        scheduleSilenceCheck();
+      }
+    }
+
+    /** Follows the request to the last replica. */
+    private void scheduleSilenceCheck() {
+      if (request.getForeground() && pendingServerIds.stream().noneMatch(peers::isLocal)) {
+        hedgeTimer = context.loop().schedule(SILENCE_NANOS / 2, this::checkSilence);
+      }
+    }
+
+    private void checkSilence() {
+      List<BooleanSupplier> responses =
+          pendingServerIds.stream()
+              .map(serverId -> peers.requestKeepAlive(serverId, Traffic.INTERACTIVE))
+              .toList();
+      long timeoutNanos = SILENCE_NANOS + getHedgeNanos(0);
+      hedgeTimer =
+          context
+              .loop()
+              .schedule(
+                  timeoutNanos,
+                  () -> {
+                    if (responses.stream().anyMatch(BooleanSupplier::getAsBoolean)) {
+                      scheduleSilenceCheck();
+                    } else {
+                      failSilentHolders(timeoutNanos);
+                    }
+                  });
+    }
+
+    /** Their calls continue, so that a late response still raises the estimated latency. */
+    private void failSilentHolders(long timeoutNanos) {
+      IOException failure =
+          new RpcException(
+              Code.TIMEOUT,
+              "it answered no keep-alive within timeoutMillis="
+                  + NANOSECONDS.toMillis(timeoutNanos));
+      for (int serverId : List.copyOf(pendingServerIds)) {
+        unresponsiveHolders.recordFailure(serverId, failure);
+        onFailure(serverId, failure);
       }
     }
 
@@ -276,6 +327,7 @@ final class RunReader {
       if (result.isDone()) {
         return;
       }
+      pendingServerIds.remove(Integer.valueOf(serverId));
       failures.add("server " + serverId + ": " + failure.getMessage());
       cancelHedge();
       if (askedCount < serverIds.size()) {
@@ -288,6 +340,8 @@ final class RunReader {
                         ReplicaName.formatId(request.getFileId()),
                         request.getOffset(),
                         String.join("; ", failures))));
+      } else {
+        scheduleSilenceCheck();
       }
     }
 

@@ -6,8 +6,6 @@ import static io.rowshard.testing.simulation.LastingFault.FULL_DISK;
 import static io.rowshard.testing.simulation.LastingFault.PAUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.testing.history.Violation.Kind;
@@ -18,8 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Writes to the ranges of healthy servers keep flowing during overlapping faults (P5). */
 @ForEachSeed
@@ -73,22 +69,12 @@ final class FaultIsolationScenarioTest {
    * registers again after each eviction. In between, the cluster counts as full.
    */
   @Test
-  @ExpectedToFail(
-      value = "Writes wait for about 10 s, until both other racks are evicted as unusable",
-      withExceptions = MultipleFailuresError.class)
   void otherRangesDoNotStallWhileOneRackIsFullAndAnotherIsCutOff() {
     for (int index = 0; index < 100; index++) {
       Scenario scenario = new Scenario(100 * seed + index, UNEVEN_RACKS);
 
-      Throwable violation =
-          catchThrowable(() -> measureHealthyLatency(scenario, FULL_DISK, CUT_OFF_FROM_SERVERS));
-
-      if (violation != null) {
-        assertThat(violation)
-            .hasMessageContaining(Kind.HEALTHY_RANGE_STALLED.name())
-            .hasMessageFindingMatch("latency=PT([4-9]|1[01])[.\\d]*S failure=null");
-      }
-      assertSoftly(softly -> softly.assertThat(violation).isNull());
+      // The checker fails if a write to another range is late, or is refused without cause.
+      Duration unused = measureHealthyLatency(scenario, FULL_DISK, CUT_OFF_FROM_SERVERS);
     }
   }
 

@@ -17,8 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * Appends to large cells, which a server loads one at a time, while the runs of other ranges are
@@ -55,9 +53,6 @@ final class UnreachableRunScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A read of an unreachable run holds the memory for large cells until it times out",
-      withExceptions = MultipleFailuresError.class)
   void largeAppendsAreNotDelayedBeforeTheFirstTimeout() {
     verifyHealthyAppends(Duration.ofMillis(500));
   }
