@@ -8,12 +8,18 @@ import java.util.List;
  *
  * @param highMillis above this, a server is slow
  * @param severeMillis above this, a server is far slower than the others
- * @param recoveryMillis up to this, a recovery or a planned move may only be waiting for the common load
+ * @param recoveryMillis up to this, a recovery or a planned move may only be waiting for the common
+ *     load
  * @param stallMillis up to this, a commit may only be waiting for the common load
  * @param busyRowsPerSecond above this rate a server is exempt, because its ranges would delay any
  *     other too. The balancer moves those that can help.
  */
-record DelayLimits(long highMillis, long severeMillis, long recoveryMillis, long stallMillis, double busyRowsPerSecond) {
+record DelayLimits(
+    long highMillis,
+    long severeMillis,
+    long recoveryMillis,
+    long stallMillis,
+    double busyRowsPerSecond) {
   private static final int MIN_HIGH_MILLIS = 100;
   private static final int HIGH_TO_QUARTILE_RATIO = 2;
   private static final int MIN_SEVERE_MILLIS = 300;
@@ -45,10 +51,9 @@ record DelayLimits(long highMillis, long severeMillis, long recoveryMillis, long
   }
 
   /** Returns whether the server's writes, or its planned moves, take longer than an eviction. */
-  boolean isDelaySevere(Observation server) {
-    return server.lastDelayMillis() > severeMillis
-        && Math.max(server.lastDelayMillis(), (long) MOVE_STEP_COUNT * server.stepDelayMillis())
-            > EVICTION_STALL_MILLIS;
+  static boolean isEvictionFaster(Observation server) {
+    return Math.max(server.lastDelayMillis(), (long) MOVE_STEP_COUNT * server.stepDelayMillis())
+        > EVICTION_STALL_MILLIS;
   }
 
   boolean isDelayHigh(Observation server) {

@@ -42,8 +42,8 @@ final class HealthPolicy {
   private static final int LOST_CAPACITY_QUARANTINES = 2;
 
   /**
-   * A server regains its capacity in this many times the shortest quarantine. One that has lost little is
-   * near its limit, and so approaches it slowly.
+   * A server regains its capacity in this many times the shortest quarantine. One that has lost
+   * little is near its limit, and so approaches it slowly.
    */
   private static final int REGAIN_QUARANTINES = 6;
 
@@ -124,7 +124,8 @@ final class HealthPolicy {
   /** Returns the symptoms of servers that send heartbeats, the worst first. */
   private List<Symptom> listSymptoms() {
     long slowTimeoutNanos = config.slowTimeoutNanos();
-    // Where all servers have long delays, moves are slow and an eviction stalls its ranges for long.
+    // Where all servers have long delays, moves are slow and an eviction stalls its ranges for
+    // long.
     long recoveryNanos = MILLISECONDS.toNanos(delayLimits.recoveryMillis());
     return List.of(
         new Symptom(
@@ -138,12 +139,10 @@ final class HealthPolicy {
         new Symptom(
             Cause.SEVERE_DELAY,
             member ->
-                member.observed.rangeCount() > 0
+                member.observed.rangeCount() > 0 && DelayLimits.isEvictionFaster(member.observed)
                     ? (long) (member.health.capacity().severeTimeouts() * slowTimeoutNanos)
                     : 0,
-            Math.max(
-                (long) (SEVERE_TIMEOUTS * (double) slowTimeoutNanos),
-                recoveryNanos)),
+            Math.max((long) (SEVERE_TIMEOUTS * (double) slowTimeoutNanos), recoveryNanos)),
         // A planned move depends on its owner's speed, and an eviction does not.
         new Symptom(
             Cause.SHED_TIMEOUT,
@@ -194,7 +193,7 @@ final class HealthPolicy {
           previous.addHighDelay(
               elapsedTimeouts / (isRecovering(member) ? RECOVERING_FACTOR : 1),
               mayShed && !member.observed.leaving(),
-              delayLimits.isDelaySevere(member.observed));
+              member.observed.lastDelayMillis() > delayLimits.severeMillis());
     } else {
       next = previous.addNormalDelay(elapsedTimeouts);
       if (!previous.isSlow() && previous.share() < 1 && nowNanos >= quarantine.endNanos()) {

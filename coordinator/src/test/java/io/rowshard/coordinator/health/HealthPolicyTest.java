@@ -309,9 +309,7 @@ final class HealthPolicyTest {
           /* stepDelayMillis= */ symptom == Symptom.STARVED ? delayMillis : 10,
           symptom == Symptom.BUSY ? 50_000 : 50 * rangeCount,
           rangeCount,
-          isStuck() && shedMillis > 0
-              ? MILLISECONDS.toNanos(nowMillis - shedMillis)
-              : 0,
+          isStuck() && shedMillis > 0 ? MILLISECONDS.toNanos(nowMillis - shedMillis) : 0,
           /* leaving= */ decommissioned,
           decommissioned,
           /* failedOpen= */ false,

@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       FaultsCommand.class,
       HistoryCommand.class,
+      SlowServerCommand.class,
       SnapshotsCommand.class,
       StressCommand.class,
       UpgradeCommand.class

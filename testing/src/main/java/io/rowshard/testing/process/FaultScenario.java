@@ -17,6 +17,7 @@ enum FaultScenario {
   STARVE_SERVER(DIRECT, ServerFaults::starveServer),
   STARVE_SERVER_IN_SHORT_PAUSES(DIRECT, CpuFaults::starveServerInShortPauses),
   STEAL_CPU_OF_ALL_SERVERS(DIRECT, CpuFaults::stealCpuOfAllServers),
+  SLOW_DISK(DIRECT, ServerFaults::slowDisk),
   KILL_TWO_SERVERS(DIRECT, ServerFaults::killTwoServers),
   KILL_NEW_OWNER(DIRECT, ServerFaults::killNewOwner),
   KILL_OWNER_WITH_PENDING_RECORDS(DIRECT, PendingWriteFaults::killOwnerWithPendingRecords),

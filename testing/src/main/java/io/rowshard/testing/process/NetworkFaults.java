@@ -116,7 +116,7 @@ final class NetworkFaults {
     return (sender, receiver) -> replies.test(receiver, sender);
   }
 
-  private static LinkFilter selectLinksOf(LocalNode node) {
+  static LinkFilter selectLinksOf(LocalNode node) {
     return (sender, receiver) -> sender.equals(node.toString()) || receiver.equals(node.toString());
   }
 }

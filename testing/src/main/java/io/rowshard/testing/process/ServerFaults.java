@@ -6,6 +6,7 @@ import io.rowshard.client.RowshardClient;
 import io.rowshard.testing.history.WorkloadConfig;
 import io.rowshard.testing.process.FaultRun.TableRange;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -37,6 +38,16 @@ final class ServerFaults {
       run.getCluster().resume(server);
       run.holdFault(30, 60);
     }
+  }
+
+  static void slowDisk(FaultRun run) {
+    LocalNode server = run.chooseOwner();
+    SlowDisk disk = new SlowDisk(run.getCluster(), server);
+    Waits.waitUntil(server + " owns a range again", () -> !run.listRanges(server).isEmpty());
+    disk.setDelay(Duration.ofMillis(200));
+    run.waitUntilRangesMoveOff(server);
+    run.waitUntilAvailable();
+    disk.setDelay(Duration.ZERO);
   }
 
   static void killTwoServers(FaultRun run) {

@@ -12,9 +12,8 @@ for load memory, the one exclusive round, the one read of a large cell, the memo
 
 **Cost.** Such a read is decoded on the event loop. A read that could have outlasted the rest of an outage now fails and is retried.
 
-**Open.** Until the first timeout, 5 s after the first read, healthy ranges can still wait for memory: for large cells, column ranges, or rounds after large
-batches of many blocked ranges. Exceeding that memory would risk the heap, and an earlier timeout would fail the reads of holders that are only slow.
+**Second fix.** Until that timeout, healthy ranges still waited for the memory of large cells. A shorter timeout would fail the reads of holders that are only slow, so `RunReader` tells the two apart:
+250 ms after it has asked the last holder, it requests keep-alives, and fails the read if none arrives in 500 ms. Holders whose disks all hang answer those, and still cost 5 s.
 
-**Tests:** `RangeIsolationScenarioTest.incrementsOfRangesWithUnreachableRunsDoNotDelayOthers`,
-`UnreachableRunScenarioTest.largeAppendsAreNotDelayedAfterTheFirstTimeout`, `RunFilesTest.readsFromAnUnresponsiveHolderFailAtOnceUntilItResponds`.
-Expected to fail: `UnreachableRunScenarioTest.largeAppendsAreNotDelayedBeforeTheFirstTimeout`.
+**Tests:** `RangeIsolationScenarioTest.incrementsOfRangesWithUnreachableRunsDoNotDelayOthers`, `UnreachableRunScenarioTest`,
+`RunFilesTest.readsFromAnUnresponsiveHolderFailAtOnceUntilItResponds`.
