@@ -29,6 +29,8 @@ public enum Feature {
   RECYCLED_RUN_FILES(ClusterVersion.V2),
   /** A run's footer bounds the timestamps of backfilled cells. */
   BACKFILL_BOUNDS(ClusterVersion.V2),
+  /** Session checkpoints have format version 4. */
+  COMPACT_CHECKPOINTS(ClusterVersion.V2),
   /** A restored table has a minimum timestamp, and its origin can be declared. */
   RESTORE_ORIGIN_RULES(ClusterVersion.V2),
   /** A snapshot records its cluster version, below which no cluster restores its backup. */

@@ -1,5 +1,6 @@
 package io.rowshard.server.lifecycle;
 
+import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.cluster.RouteKey;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.RunInfo;
@@ -44,6 +45,7 @@ final class RangeMerger {
 
   private final Supplier<ServerConfig> config;
   private final EventLoop loop;
+  private final FeatureGate features;
   private final StorageClock clock;
   private final RunFiles files;
   private final Flusher flusher;
@@ -53,6 +55,7 @@ final class RangeMerger {
   RangeMerger(
       Supplier<ServerConfig> config,
       EventLoop loop,
+      FeatureGate features,
       StorageClock clock,
       RunFiles files,
       Flusher flusher,
@@ -60,6 +63,7 @@ final class RangeMerger {
       ServerMetrics metrics) {
     this.config = config;
     this.loop = loop;
+    this.features = features;
     this.clock = clock;
     this.files = files;
     this.flusher = flusher;
@@ -175,7 +179,7 @@ final class RangeMerger {
       RangeSessions sessions = upper.getSessions();
       sessions.raiseFloors(merge.lower().getSessions());
       loop.observe(
-          upper.getStore().flush(sessions.createCheckpoint()),
+          upper.getStore().flush(sessions.createCheckpoint(features)),
           flushed -> {
             upper.setFlushedSessionBytes(sessions.getRestoreBytes());
             commitMerge(merge);

@@ -54,7 +54,7 @@ public record RetainedOutcome(
     long sequence = source.readLong();
     long deadlineMillis = source.readLong();
     int kind = source.readUnsignedByte();
-    WriteOutcome outcome = STORED_OUTCOMES.get(kind & ~HAS_ROW_KEY_FLAG);
+    WriteOutcome outcome = parseStoredKind(kind & ~HAS_ROW_KEY_FLAG);
     byte[] payload = ByteBufUtil.getBytes(source.readSlice(source.readInt()));
     byte[] rowKey =
         (kind & HAS_ROW_KEY_FLAG) == 0
@@ -66,6 +66,14 @@ public record RetainedOutcome(
   /** Returns the memory charged for an outcome with {@code dataBytes} of payload and row key. */
   public static long computeMemoryBytes(long dataBytes) {
     return OBJECT_BYTES + COPY_COUNT * dataBytes;
+  }
+
+  static WriteOutcome parseStoredKind(int kind) {
+    return STORED_OUTCOMES.get(kind);
+  }
+
+  int getStoredKind() {
+    return STORED_OUTCOMES.indexOf(outcome);
   }
 
   public boolean isFloor() {
@@ -99,8 +107,7 @@ public record RetainedOutcome(
 
   public void write(ByteBuf target) {
     target.writeLong(sequence).writeLong(deadlineMillis);
-    target.writeByte(
-        STORED_OUTCOMES.indexOf(outcome) | (rowKey.length == 0 ? 0 : HAS_ROW_KEY_FLAG));
+    target.writeByte(getStoredKind() | (rowKey.length == 0 ? 0 : HAS_ROW_KEY_FLAG));
     target.writeInt(payload.length).writeBytes(payload);
     if (rowKey.length > 0) {
       target.writeShort(rowKey.length).writeBytes(rowKey);

@@ -1,7 +1,10 @@
 package io.rowshard.server.session;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash table of sessions in one array of longs, with linear probing. Nearly every write at the
@@ -22,7 +25,8 @@ final class SessionTable {
     DEADLINE_MILLIS,
     /** The monotonic time at which the deadline passes. */
     MONOTONIC_DEADLINE_MILLIS,
-    OUTCOME_COUNT
+    /** {@code index:32 count:32} of its element of {@link #outcomes}, or 0 if it has none. */
+    OUTCOMES
   }
 
   private static final int FIELD_COUNT = Field.values().length;
@@ -34,6 +38,11 @@ final class SessionTable {
   private long[] fields = new long[MIN_SLOT_COUNT * FIELD_COUNT];
   private int slotMask = MIN_SLOT_COUNT - 1;
   private int sessionCount;
+
+  /** Of the sessions that have unacknowledged outcomes. */
+  private final List<SessionOutcomes> outcomes = new ArrayList<>(0);
+
+  private long totalOutcomeCount;
 
   int find(SessionId id) {
     int slot = probeForSlot(id.high(), id.low());
@@ -57,7 +66,7 @@ final class SessionTable {
     return slot;
   }
 
-  /** Removes a session. One from a later slot may take its slot. */
+  /** Removes a session without outcomes. One from a later slot may take its slot. */
   void remove(int slot) {
     int freeSlot = slot;
     for (int next = (slot + 1) & slotMask; isUsed(next); next = (next + 1) & slotMask) {
@@ -121,6 +130,71 @@ final class SessionTable {
   @SuppressWarnings("EnumOrdinal")
   void set(int slot, Field field, long value) {
     fields[slot * FIELD_COUNT + field.ordinal()] = value;
+  }
+
+  /** Returns the slots of the sessions without outcomes, and then those of the others. */
+  int[] listUsedSlots() {
+    int[] slots = new int[sessionCount];
+    int firstOutcomesIndex = sessionCount - outcomes.size();
+    int markCount = 0;
+    for (int slot = 0; slot <= slotMask; slot++) {
+      if (getOutcomeCount(slot) > 0) {
+        slots[firstOutcomesIndex + getOutcomeIndex(slot)] = slot;
+      } else if (isUsed(slot)) {
+        slots[markCount++] = slot;
+      }
+    }
+    return slots;
+  }
+
+  int getOutcomeCount(int slot) {
+    return (int) get(slot, Field.OUTCOMES);
+  }
+
+  long getTotalOutcomeCount() {
+    return totalOutcomeCount;
+  }
+
+  /** Returns the outcomes of a session that has some. */
+  SessionOutcomes getOutcomes(int slot) {
+    return outcomes.get(getOutcomeIndex(slot));
+  }
+
+  private int getOutcomeIndex(int slot) {
+    return (int) (get(slot, Field.OUTCOMES) >>> Integer.SIZE);
+  }
+
+  @Nullable SessionOutcomes findOutcomes(SessionId id) {
+    int slot = outcomes.isEmpty() ? ABSENT : find(id);
+    return slot == ABSENT || getOutcomeCount(slot) == 0 ? null : getOutcomes(slot);
+  }
+
+  /** Returns a view, which {@link #updateOutcomes} invalidates. */
+  List<SessionOutcomes> listOutcomes() {
+    return outcomes;
+  }
+
+  /** Adds, keeps or removes the outcomes of a known session, after they have changed. */
+  void updateOutcomes(SessionOutcomes changed) {
+    int slot = find(changed.id);
+    int oldCount = getOutcomeCount(slot);
+    int newCount = changed.getAll().size();
+    int index = oldCount == 0 ? outcomes.size() : getOutcomeIndex(slot);
+    totalOutcomeCount += newCount - oldCount;
+    setOutcomes(slot, newCount == 0 ? 0 : index, newCount);
+    if (oldCount == 0 && newCount > 0) {
+      outcomes.add(changed);
+    } else if (oldCount > 0 && newCount == 0) {
+      SessionOutcomes last = outcomes.remove(outcomes.size() - 1);
+      if (index < outcomes.size()) {
+        outcomes.set(index, last);
+        setOutcomes(find(last.id), index, last.getAll().size());
+      }
+    }
+  }
+
+  private void setOutcomes(int slot, int index, int count) {
+    set(slot, Field.OUTCOMES, ((long) index << Integer.SIZE) | count);
   }
 
   int getSlotCount() {

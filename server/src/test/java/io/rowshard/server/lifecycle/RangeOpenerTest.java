@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.FileInfo;
@@ -96,6 +97,7 @@ final class RangeOpenerTest {
   private final RangeOpener opener =
       new RangeOpener(
           loop,
+          ClusterVersion.LATEST,
           () -> new RangeSessions.Now(1_000, 1_000),
           this::fenceLog,
           new ReplayQueue(loop, memory, this::openLog),

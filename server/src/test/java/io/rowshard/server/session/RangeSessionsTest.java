@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.server.write.MutationRecord;
 import java.io.IOException;
@@ -87,7 +88,8 @@ final class RangeSessionsTest {
         CLIENT, live.findAcknowledgedIntervals(CLIENT, acknowledgedBelow, unknownSequences));
     live.acknowledgeOutcomes(CLIENT, acknowledgedBelow, unknownSequences);
 
-    assertThat(replayed.createCheckpoint()).isEqualTo(live.createCheckpoint());
+    assertThat(replayed.createCheckpoint(ClusterVersion.LATEST))
+        .isEqualTo(live.createCheckpoint(ClusterVersion.LATEST));
   }
 
   @Test
@@ -119,7 +121,8 @@ final class RangeSessionsTest {
     assertThat(sessions.findOutcome(CLIENT, 2)).isNotNull();
 
     sessions.expireSessions(after(630_001, 630_001));
-    RangeSessions restored = new RangeSessions(sessions.createCheckpoint(), START);
+    RangeSessions restored =
+        new RangeSessions(sessions.createCheckpoint(ClusterVersion.LATEST), START);
     assertThat(restored.getHighestSequence(CLIENT)).isZero();
     assertThat(restored.hasAllOutcomes(DEADLINE)).isFalse();
     assertThat(restored.isExpired(DEADLINE)).isTrue();
@@ -137,7 +140,7 @@ final class RangeSessionsTest {
     assertThat(sessions.getMemoryBytes()).isLessThan(48L << 20);
     assertThat(sessions.expireSessions(after(700_000, 700_000))).isEqualTo(100_000);
     assertThat(sessions.getMemoryBytes()).isEqualTo(createSessions().getMemoryBytes());
-    assertThat(sessions.createCheckpoint()).hasSize(17);
+    assertThat(sessions.createCheckpoint(ClusterVersion.LATEST)).hasSize(17);
   }
 
   @Property(tries = 100, seed = "1")
@@ -182,11 +185,12 @@ final class RangeSessionsTest {
     RangeSessions sessions = new RangeSessions(stored, START);
     assertThat(sessions.getHighestSequence(CLIENT)).isEqualTo(2);
     assertThat(sessions.findOutcome(CLIENT, 2).payload()).isEqualTo(Longs.toByteArray(20));
-    assertThat(sessions.createCheckpoint()).endsWith(Arrays.copyOfRange(stored, 1, stored.length));
+    assertThat(sessions.createCheckpoint(ClusterVersion.V1))
+        .endsWith(Arrays.copyOfRange(stored, 1, stored.length));
 
-    stored[0] = 4;
+    stored[0] = 5;
     assertThatThrownBy(() -> new RangeSessions(stored, START))
-        .hasMessageContaining("format version 4");
+        .hasMessageContaining("format version 5");
   }
 
   @Test
@@ -212,7 +216,7 @@ final class RangeSessionsTest {
         .isEqualTo(WriteOutcome.DUPLICATE);
     stored[0] = 3;
     opened.finishRestore(rowKey -> false, START);
-    assertThat(opened.createCheckpoint())
+    assertThat(opened.createCheckpoint(ClusterVersion.V1))
         .as("a split keeps outcomes without a key")
         .isEqualTo(stored);
   }
@@ -240,12 +244,13 @@ final class RangeSessionsTest {
     assertThat(opened.findOutcome(CLIENT, 2).outcome()).isEqualTo(WriteOutcome.UNKNOWN);
     assertThat(opened.findOutcome(CLIENT, 4)).isNull();
     assertThat(opened.findOutcome(CLIENT, 5).rowKey()).containsExactly(0xcd);
-    assertThat(opened.createCheckpoint()).isEqualTo(stored);
+    assertThat(opened.createCheckpoint(ClusterVersion.V1)).isEqualTo(stored);
   }
 
   @Test
   void halfOfASplitKeepsEveryMarkAndOnlyTheOutcomesOfItsRows() throws IOException {
-    RangeSessions half = new RangeSessions(createSessions(2, 3, 4).createCheckpoint(), START);
+    RangeSessions half =
+        new RangeSessions(createSessions(2, 3, 4).createCheckpoint(ClusterVersion.LATEST), START);
     half.finishRestore(rowKey -> rowKey[0] < 3, START);
 
     assertThat(half.getHighestSequence(CLIENT)).isEqualTo(4);
@@ -257,7 +262,8 @@ final class RangeSessionsTest {
   @Test
   void moveDoesNotRestartTheRetention() throws IOException {
     RangeSessions.Now moved = after(600_000, 0);
-    RangeSessions sessions = new RangeSessions(createSessions(2).createCheckpoint(), moved);
+    RangeSessions sessions =
+        new RangeSessions(createSessions(2).createCheckpoint(ClusterVersion.LATEST), moved);
     sessions.finishRestore(rowKey -> true, moved);
 
     assertThat(sessions.expireSessions(after(630_000, 30_000))).isZero();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.simulator.Simulation;
@@ -101,7 +102,7 @@ final class SessionMemoryTest {
       spilled.advanceSession(createSessionId(), 1, DEADLINE_MILLIS, NOW);
     }
     spilled.startSpill();
-    byte[] unused = spilled.createCheckpoint();
+    byte[] unused = spilled.createCheckpoint(ClusterVersion.LATEST);
     spilled.finishSpill();
     fillWithMarks(0.8);
     assertThat(memory.admitsReload(1000, /* isOnlyReload= */ true)).isFalse();
@@ -204,7 +205,7 @@ final class SessionMemoryTest {
     fillWithOutcomes(addRange(new byte[0]), 8);
 
     assertThat(range.acknowledgeOutcomes(CLIENT, 3, new long[] {1})).isFalse();
-    RangeSessions restored = new RangeSessions(range.createCheckpoint(), NOW);
+    RangeSessions restored = new RangeSessions(range.createCheckpoint(ClusterVersion.LATEST), NOW);
     assertThat(restored.findOutcome(CLIENT, 1).outcome()).isEqualTo(WriteOutcome.UNKNOWN);
     assertThat(restored.hasAllOutcomes(DEADLINE_MILLIS)).isTrue();
 
@@ -215,7 +216,8 @@ final class SessionMemoryTest {
     assertThat(range.hasAllOutcomes(CLIENT, DEADLINE_MILLIS)).isFalse();
     assertThat(range.hasAllOutcomes(createSessionId(), DEADLINE_MILLIS)).isTrue();
     assertThat(
-            addRange(range.createCheckpoint()).hasAllOutcomes(createSessionId(), DEADLINE_MILLIS))
+            addRange(range.createCheckpoint(ClusterVersion.LATEST))
+                .hasAllOutcomes(createSessionId(), DEADLINE_MILLIS))
         .as("a checkpoint does not name the evicted sessions")
         .isFalse();
     assertThat(range.getHighestSequence(CLIENT)).isEqualTo(2);
@@ -256,7 +258,7 @@ final class SessionMemoryTest {
   void restoreWaitsUntilEarlierRestoredOutcomesAreEvicted() throws IOException {
     RangeSessions range = addRange(new byte[0]);
     fillWithOutcomes(range, 10_000);
-    addRange(range.createCheckpoint());
+    addRange(range.createCheckpoint(ClusterVersion.LATEST));
     AtomicBoolean isGranted = new AtomicBoolean();
     SessionMemory.Reservation reservation =
         memory.reserve(range.getRestoreBytes(), () -> isGranted.set(true));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.server.session.RangeSessions.Now;
 import java.io.IOException;
@@ -20,13 +21,13 @@ final class SpilledMarksTest {
 
   SpilledMarksTest() throws IOException {
     sessions.advanceSession(PUT_CLIENT, 7, 30_000, START);
-    olderCheckpoint = sessions.createCheckpoint();
+    olderCheckpoint = sessions.createCheckpoint(ClusterVersion.LATEST);
     sessions.advanceSession(INCREMENT_CLIENT, 9, 60_000, START);
     sessions.retainOutcome(
         INCREMENT_CLIENT,
         new RetainedOutcome(9, 60_000, WriteOutcome.SAVED, new byte[8], new byte[1]));
     sessions.startSpill();
-    checkpoint = sessions.createCheckpoint();
+    checkpoint = sessions.createCheckpoint(ClusterVersion.LATEST);
     sessions.finishSpill();
   }
 
@@ -36,13 +37,14 @@ final class SpilledMarksTest {
     sessions.expireSessions(START);
     assertThat(sessions.isEmpty()).isFalse();
     assertThatIllegalStateException().isThrownBy(() -> sessions.getHighestSequence(PUT_CLIENT));
-    assertThatIllegalStateException().isThrownBy(sessions::createCheckpoint);
+    assertThatIllegalStateException()
+        .isThrownBy(() -> sessions.createCheckpoint(ClusterVersion.LATEST));
   }
 
   @Test
   void reloadRestoresTheMarksAndKeepsTheOutcomes() throws IOException {
     sessions.reloadMarks(checkpoint, START);
-    assertThat(sessions.createCheckpoint()).isEqualTo(checkpoint);
+    assertThat(sessions.createCheckpoint(ClusterVersion.LATEST)).isEqualTo(checkpoint);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.rowshard.server.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.server.FakeStore;
@@ -32,7 +33,16 @@ class FlusherTest {
   @Test
   void pendingRecordsStopNoWritesAndAreFlushedAfterTheOpen() throws IOException {
     Flusher flusher =
-        new Flusher(loop, 1_000, 1 << 20, Long.MAX_VALUE, () -> 0, groups, log, metrics);
+        new Flusher(
+            loop,
+            ClusterVersion.LATEST,
+            1_000,
+            1 << 20,
+            Long.MAX_VALUE,
+            () -> 0,
+            groups,
+            log,
+            metrics);
     Range pending = createOpeningRange(1);
     Range open = createOpeningRange(2);
     open.enterState(Range.State.OPEN);
@@ -53,7 +63,16 @@ class FlusherTest {
   @Test
   void replayDefersFlushesUntilItEndsOrARangeIsOverdue() throws IOException {
     Flusher flusher =
-        new Flusher(loop, 1_000, 1 << 20, Long.MAX_VALUE, () -> 0, groups, log, metrics);
+        new Flusher(
+            loop,
+            ClusterVersion.LATEST,
+            1_000,
+            1 << 20,
+            Long.MAX_VALUE,
+            () -> 0,
+            groups,
+            log,
+            metrics);
     flusher.setReplaying(true);
     log.requiredFlushLsn = Long.MAX_VALUE;
     Range older = appendRecord(flusher, 1, 600);
@@ -109,7 +128,15 @@ class FlusherTest {
             () -> {});
     Flusher flusher =
         new Flusher(
-            loop, MAX_LOG_BYTES, MAX_LOG_BYTES, Long.MAX_VALUE, () -> 0, groups, log, metrics);
+            loop,
+            ClusterVersion.LATEST,
+            MAX_LOG_BYTES,
+            MAX_LOG_BYTES,
+            Long.MAX_VALUE,
+            () -> 0,
+            groups,
+            log,
+            metrics);
     List<FakeStore> stores = List.of(new FakeStore(), new FakeStore());
     for (FakeStore store : stores) {
       Range range = new Range(RangeRecord.getDefaultInstance(), new ClusterMap());
@@ -147,7 +174,15 @@ class FlusherTest {
   void closingRangesAreFlushedAFewAtATime() throws IOException {
     Flusher flusher =
         new Flusher(
-            loop, MAX_LOG_BYTES, MAX_LOG_BYTES, Long.MAX_VALUE, () -> 0, groups, log, metrics);
+            loop,
+            ClusterVersion.LATEST,
+            MAX_LOG_BYTES,
+            MAX_LOG_BYTES,
+            Long.MAX_VALUE,
+            () -> 0,
+            groups,
+            log,
+            metrics);
     List<Range> ranges = new ArrayList<>();
 
     for (int rangeId = 0; rangeId < RANGE_COUNT; rangeId++) {

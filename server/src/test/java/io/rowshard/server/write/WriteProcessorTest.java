@@ -14,6 +14,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.client.CellCursor;
@@ -86,7 +87,15 @@ final class WriteProcessorTest {
             loop, server.getNetwork().getAllocator(), budget.log(), log, metrics, () -> {});
     Flusher flusher =
         new Flusher(
-            loop, 256 << 20, budget.memtableBytes(), Long.MAX_VALUE, () -> 0, groups, log, metrics);
+            loop,
+            ClusterVersion.LATEST,
+            256 << 20,
+            budget.memtableBytes(),
+            Long.MAX_VALUE,
+            () -> 0,
+            groups,
+            log,
+            metrics);
     sessionMemory = new SessionMemory(loop, budget.sessions(), metrics.outcomeEvictions);
     MarkSpiller spiller =
         new MarkSpiller(loop, () -> NOW, ranges, sessionMemory, flusher, metrics, () -> {});
