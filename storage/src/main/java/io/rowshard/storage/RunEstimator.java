@@ -13,6 +13,7 @@ import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.run.KeyIntervals;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.RunSummary;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,11 +47,17 @@ final class RunEstimator {
       tombstoneShare = garbage != null ? garbage.getTombstoneShare() : rows.getTombstoneShare();
     }
 
-    void compareWith(Estimate newer) {
-      if (garbage != null && newer.garbage != null) {
-        garbage.compareWith(newer.garbage);
-      } else if (rows != null && newer.rows != null) {
-        rows.compareWith(newer.rows);
+    void hideItemsOf(List<Estimate> olderEstimates) {
+      List<GarbageEstimate> olderGarbage = new ArrayList<>(olderEstimates.size());
+      for (Estimate older : olderEstimates) {
+        if (garbage != null && older.garbage != null) {
+          olderGarbage.add(older.garbage);
+        } else if (rows != null && older.rows != null) {
+          older.rows.compareWith(rows);
+        }
+      }
+      if (garbage != null) {
+        garbage.hideItemsOf(olderGarbage);
       }
     }
 
@@ -155,14 +162,16 @@ final class RunEstimator {
     if (runIndex < 0) {
       return;
     }
+    List<Estimate> olderEstimates = new ArrayList<>();
     for (int index = 0; index < runs.size(); index++) {
       Estimate other = estimates.get(runs.get(index));
       if (other != null && index < runIndex) {
-        other.compareWith(estimate);
+        olderEstimates.add(other);
       } else if (other != null) {
-        estimate.compareWith(other);
+        other.hideItemsOf(List.of(estimate));
       }
     }
+    estimate.hideItemsOf(olderEstimates);
     estimates.put(run, estimate);
     if (isComplete() && estimates.values().stream().allMatch(each -> each.garbage != null)) {
       estimates.values().forEach(each -> each.rows = null);

@@ -35,6 +35,7 @@ public final class LocalDisk {
 
   final Disk files;
   final AlignedBufferPool buffers;
+  final OpenFileCache openRuns;
 
   private final SegmentContext context;
   private long totalBytes;
@@ -46,6 +47,7 @@ public final class LocalDisk {
     this.context = context;
     this.files = files;
     this.buffers = new AlignedBufferPool(files);
+    openRuns = new OpenFileCache(files);
     onSpaceMeasured(files.getSpace());
   }
 
@@ -130,7 +132,7 @@ public final class LocalDisk {
                 .submit(
                     Pool.DELETE,
                     () -> {
-                      files.delete(name.toString());
+                      openRuns.deleteFile(name);
                       return name;
                     }),
             deleted -> {},
@@ -190,7 +192,14 @@ public final class LocalDisk {
     context
         .loop()
         .observe(
-            context.loop().submit(Pool.DISK_READ, files::getSpace),
+            context
+                .loop()
+                .submit(
+                    Pool.DISK_READ,
+                    () -> {
+                      openRuns.expireIdleFiles();
+                      return files.getSpace();
+                    }),
             this::onSpaceMeasured,
             failure -> {
               LOG.warn("Cannot measure the free disk space: {}", failure.toString());

@@ -192,8 +192,12 @@ public final class RunReplicaStore implements Scrubber.Store {
             IoClass.MAINTENANCE,
             byteCount,
             () -> {
-              disk.buffers.release(
-                  readBlocks(name, offset / BLOCK_BYTES, (int) (byteCount / BLOCK_BYTES)));
+              // The directory's file is verified, which another program may have replaced.
+              disk.openRuns.closeFile(name);
+              try (OpenFileCache.Read read = disk.openRuns.startRead(name)) {
+                disk.buffers.release(
+                    readBlocks(name, read, offset / BLOCK_BYTES, (int) (byteCount / BLOCK_BYTES)));
+              }
               return byteCount;
             });
   }
@@ -297,7 +301,11 @@ public final class RunReplicaStore implements Scrubber.Store {
   private ByteBuf readContent(ReplicaName name, long offset, int length) throws IOException {
     long firstBlockIndex = offset / CONTENT_BYTES;
     int blockCount = (int) (RunFormat.getBlockCount(offset + length) - firstBlockIndex);
-    ByteBuffer blocks = readBlocks(name, firstBlockIndex, blockCount);
+    ByteBuffer blocks;
+    try (OpenFileCache.Read read = disk.openRuns.startRead(name)) {
+      blocks = readBlocks(name, read, firstBlockIndex, blockCount);
+      read.keepOpen();
+    }
     ByteBuf content = context.allocator().ioBuffer(length + Integer.BYTES);
     int skippedBytes = (int) (offset % CONTENT_BYTES);
     for (int blockOffset = 0; content.writerIndex() < length; blockOffset += BLOCK_BYTES) {
@@ -324,11 +332,13 @@ public final class RunReplicaStore implements Scrubber.Store {
   }
 
   /** Returns verified blocks in a pooled buffer. Blocks. */
-  private ByteBuffer readBlocks(ReplicaName name, long firstBlockIndex, int blockCount)
+  private ByteBuffer readBlocks(
+      ReplicaName name, OpenFileCache.Read read, long firstBlockIndex, int blockCount)
       throws IOException {
     int byteCount = blockCount * BLOCK_BYTES;
     ByteBuffer blocks = disk.buffers.acquire(byteCount).limit(byteCount);
-    try (Disk.File file = disk.files.open(name.toString(), Disk.Mode.DIRECT)) {
+    try {
+      Disk.File file = read.openFile();
       if (readFile(name, file, firstBlockIndex * BLOCK_BYTES, blocks) < byteCount) {
         throw new RpcException(Code.CORRUPT, name + " is truncated");
       }

@@ -3,6 +3,7 @@ package io.rowshard.storage.compaction;
 import io.rowshard.protocol.proto.GarbageSample;
 import io.rowshard.protocol.proto.SampledItem;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +32,9 @@ public final class GarbageEstimate {
 
   /** Covers the hash and {@link #HIDES_OLDER}. */
   private static final long KEY_MASK = -HIDES_OLDER;
+
+  /** A filter with one bit for each prefix of this length lets about 2% of the items pass. */
+  private static final int FILTER_BITS = 14;
 
   /** A code is a logarithm to this base. It covers 1 to 10^13, with an error of at most 1.5%. */
   private static final double CODE_BASE = 1.03;
@@ -85,21 +89,54 @@ public final class GarbageEstimate {
 
   /** Records what the run of the {@code newer} estimate overwrites or deletes. */
   public void compareWith(GarbageEstimate newer) {
-    long[] newerItems = newer.items;
+    newer.hideItemsOf(List.of(this));
+  }
+
+  /** Records in each of {@code olderEstimates} what this run overwrites or deletes. */
+  public void hideItemsOf(List<GarbageEstimate> olderEstimates) {
+    // Most items are in no other run, and one predictable branch excludes them.
+    long[] filter = new long[(1 << FILTER_BITS) / Long.SIZE];
+    for (long item : items) {
+      filter[getFilterBit(item) / Long.SIZE] |= 1L << getFilterBit(item);
+    }
+    for (GarbageEstimate older : olderEstimates) {
+      boolean hasChanged = false;
+      for (int index = 0; index < older.items.length; index++) {
+        int bit = getFilterBit(older.items[index]);
+        if ((filter[bit / Long.SIZE] & (1L << bit)) != 0) {
+          hasChanged |= older.tryHideItem(index, items);
+        }
+      }
+      if (hasChanged) {
+        older.updateHiddenShare();
+      }
+    }
+  }
+
+  private static int getFilterBit(long item) {
+    return (int) (item >>> (Long.SIZE - FILTER_BITS));
+  }
+
+  private boolean tryHideItem(int index, long[] newerItems) {
+    long hidingKey = (items[index] & KEY_MASK) | HIDES_OLDER;
+    int searchResult = Arrays.binarySearch(newerItems, hidingKey);
+    int newerIndex = searchResult < 0 ? ~searchResult : searchResult;
+    if (newerIndex == newerItems.length || (newerItems[newerIndex] & KEY_MASK) != hidingKey) {
+      return false;
+    }
+    int newerCode =
+        Math.min(
+            getCode(items[index], NEWER_WEIGHT_SHIFT),
+            getCode(newerItems[newerIndex], WEIGHT_SHIFT));
+    items[index] = (items[index] & ~CODE_MASK) | newerCode;
+    return true;
+  }
+
+  private void updateHiddenShare() {
     double hiddenBytes = 0;
-    int newerIndex = 0;
-    for (int index = 0; index < items.length; index++) {
-      long item = items[index];
-      long hidingKey = (item & KEY_MASK) | HIDES_OLDER;
-      while (newerIndex < newerItems.length && newerItems[newerIndex] < hidingKey) {
-        newerIndex++;
-      }
+    for (long item : items) {
       int newerCode = getCode(item, NEWER_WEIGHT_SHIFT);
-      if (newerIndex < newerItems.length && (newerItems[newerIndex] & KEY_MASK) == hidingKey) {
-        newerCode = Math.min(newerCode, getCode(newerItems[newerIndex], WEIGHT_SHIFT));
-      }
       if (newerCode != NOT_HIDDEN) {
-        items[index] = (item & ~CODE_MASK) | newerCode;
         hiddenBytes +=
             VALUES_BY_CODE[getCode(item, RAW_BYTES_SHIFT)]
                 * VALUES_BY_CODE[Math.max(getCode(item, WEIGHT_SHIFT), newerCode)];

@@ -6,8 +6,7 @@ import io.rowshard.protocol.proto.SampledItem;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionCursor;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -19,22 +18,19 @@ final class GarbageSampleBuilder {
   private static final int SIZE_SAMPLE_COUNT = 64;
   private static final int UNIFORM_SAMPLE_COUNT = 128;
 
-  private record Item(long hash, long rawBytes, Kind kind) {}
-
-  /** Items of one kind are offered to the same reservoirs. */
-  private record Kind(boolean hidesOlder, List<Reservoir> reservoirs) {}
+  /** What a sampled item is. Items of one kind are offered to the same reservoirs. */
+  private enum Kind {
+    VALUE,
+    TOMBSTONE,
+    ROW_DELETE,
+    ROW_UPDATE
+  }
 
   private final Reservoir cellsBySize = new Reservoir(/* isWeighted= */ true);
   private final Reservoir rowsBySize = new Reservoir(/* isWeighted= */ true);
   private final Reservoir uniformValues = new Reservoir(/* isWeighted= */ false);
   private final Reservoir uniformTombstones = new Reservoir(/* isWeighted= */ false);
   private final Reservoir uniformRowDeletes = new Reservoir(/* isWeighted= */ false);
-  private final Kind value = new Kind(/* hidesOlder= */ true, List.of(cellsBySize, uniformValues));
-  private final Kind tombstone =
-      new Kind(/* hidesOlder= */ true, List.of(cellsBySize, uniformTombstones));
-  private final Kind rowDelete =
-      new Kind(/* hidesOlder= */ true, List.of(rowsBySize, uniformRowDeletes));
-  private final Kind rowUpdate = new Kind(/* hidesOlder= */ false, List.of(rowsBySize));
   private long tombstoneBytes;
 
   /** {@code rawBytes} includes the cell's share of its entry's key and headers. */
@@ -43,58 +39,84 @@ final class GarbageSampleBuilder {
     // A merge may keep a delete marker, and would be repeated if that counted as garbage.
     tombstoneBytes += isTombstone && !cell.isDeleteMarker() ? rawBytes : 0;
     long hash = HashCommon.murmurHash3(31 * keyHash + cell.getName().computeHash());
-    addItem(hash, rawBytes, isTombstone ? tombstone : value);
+    Kind kind = isTombstone ? Kind.TOMBSTONE : Kind.VALUE;
+    cellsBySize.offerItem(hash, rawBytes, kind);
+    (isTombstone ? uniformTombstones : uniformValues).offerItem(hash, rawBytes, kind);
   }
 
   void addRow(long keyHash, long rawBytes, boolean hidesOlder, boolean hasCells) {
     tombstoneBytes += hasCells ? 0 : rawBytes;
-    addItem(keyHash, rawBytes, hidesOlder ? rowDelete : rowUpdate);
-  }
-
-  private static void addItem(long hash, long rawBytes, Kind kind) {
-    for (int index = 0; index < kind.reservoirs.size(); index++) {
-      kind.reservoirs.get(index).offerItem(hash, rawBytes, kind);
+    rowsBySize.offerItem(keyHash, rawBytes, hidesOlder ? Kind.ROW_DELETE : Kind.ROW_UPDATE);
+    if (hidesOlder) {
+      uniformRowDeletes.offerItem(keyHash, rawBytes, Kind.ROW_DELETE);
     }
   }
 
   GarbageSample buildSample() {
-    List<Item> items = new ArrayList<>();
-    for (Reservoir reservoir :
-        List.of(cellsBySize, rowsBySize, uniformValues, uniformTombstones, uniformRowDeletes)) {
-      reservoir.discardExcessItems();
-      items.addAll(reservoir.items);
+    List<Reservoir> reservoirs =
+        List.of(cellsBySize, rowsBySize, uniformValues, uniformTombstones, uniformRowDeletes);
+    reservoirs.forEach(Reservoir::discardExcessItems);
+    long[] hashes = new long[reservoirs.stream().mapToInt(reservoir -> reservoir.count).sum()];
+    int hashCount = 0;
+    for (Reservoir reservoir : reservoirs) {
+      System.arraycopy(reservoir.hashes, 0, hashes, hashCount, reservoir.count);
+      hashCount += reservoir.count;
     }
-    items.sort(Comparator.comparingLong(Item::hash));
+    Arrays.sort(hashes);
+    SampledItem[] items = new SampledItem[hashCount];
+    for (Reservoir reservoir : reservoirs) {
+      for (int index = 0; index < reservoir.count; index++) {
+        // The search ends at the same element for each copy of a hash.
+        int rank = Arrays.binarySearch(hashes, reservoir.hashes[index]);
+        if (items[rank] == null) {
+          items[rank] = encodeItem(reservoir, index);
+        }
+      }
+    }
     GarbageSample.Builder sample = GarbageSample.newBuilder().setTombstoneBytes(tombstoneBytes);
-    for (int index = 0; index < items.size(); index++) {
-      if (index == 0 || items.get(index).hash != items.get(index - 1).hash) {
-        sample.addItems(encodeItem(items.get(index)));
+    for (SampledItem item : items) {
+      if (item != null) {
+        sample.addItems(item);
       }
     }
     return sample.build();
   }
 
-  private static SampledItem encodeItem(Item item) {
-    double probability = 0;
-    for (Reservoir reservoir : item.kind.reservoirs) {
-      probability = Math.max(probability, reservoir.computeProbability(item.rawBytes));
-    }
+  private SampledItem encodeItem(Reservoir reservoir, int index) {
+    long rawBytes = reservoir.sizes[index];
+    Kind kind = reservoir.kinds[index];
+    double probability =
+        switch (kind) {
+          case VALUE -> computeProbability(cellsBySize, uniformValues, rawBytes);
+          case TOMBSTONE -> computeProbability(cellsBySize, uniformTombstones, rawBytes);
+          case ROW_DELETE -> computeProbability(rowsBySize, uniformRowDeletes, rawBytes);
+          case ROW_UPDATE -> rowsBySize.computeProbability(rawBytes);
+        };
     return SampledItem.newBuilder()
-        .setHash(item.hash)
-        .setRawBytes(item.rawBytes)
+        .setHash(reservoir.hashes[index])
+        .setRawBytes(rawBytes)
         .setProbability((float) probability)
-        .setHidesOlder(item.kind.hidesOlder)
+        .setHidesOlder(kind != Kind.ROW_UPDATE)
         .build();
+  }
+
+  private static double computeProbability(Reservoir bySize, Reservoir uniform, long rawBytes) {
+    return Math.max(bySize.computeProbability(rawBytes), uniform.computeProbability(rawBytes));
   }
 
   /**
    * Keeps the items of least rank: the hash, as a fraction in (0, 1], divided by the weight. It
-   * discards the others in batches, which costs less than a heap.
+   * discards the others in batches, which costs less than a heap. A flush offers little more than a
+   * batch, so the items are in parallel arrays instead of objects.
    */
   private static final class Reservoir {
     private final boolean isWeighted;
     private final int maxCount;
-    private final List<Item> items = new ArrayList<>();
+    private long[] hashes = {};
+    private long[] sizes = {};
+    private double[] ranks = {};
+    private Kind[] kinds = {};
+    private int count;
 
     /** The least rank of an item that was left out. */
     private double thresholdRank = Double.POSITIVE_INFINITY;
@@ -105,37 +127,51 @@ final class GarbageSampleBuilder {
     }
 
     void offerItem(long hash, long rawBytes, Kind kind) {
-      if (computeRank(hash, rawBytes) < thresholdRank) {
-        items.add(new Item(hash, rawBytes, kind));
-        if (items.size() == 4 * maxCount) {
-          discardExcessItems();
-        }
+      double fraction = (double) ((hash >>> 11) + 1) * 0x1p-53;
+      double rank = isWeighted ? fraction / (double) rawBytes : fraction;
+      if (rank < thresholdRank) {
+        addItem(hash, rawBytes, rank, kind);
       }
+    }
+
+    private void addItem(long hash, long rawBytes, double rank, Kind kind) {
+      if (hashes.length == 0) {
+        hashes = new long[2 * maxCount];
+        sizes = new long[hashes.length];
+        ranks = new double[hashes.length];
+        kinds = new Kind[hashes.length];
+      }
+      setItem(count++, hash, rawBytes, rank, kind);
+      if (count == hashes.length) {
+        discardExcessItems();
+      }
+    }
+
+    private void setItem(int index, long hash, long rawBytes, double rank, Kind kind) {
+      hashes[index] = hash;
+      sizes[index] = rawBytes;
+      ranks[index] = rank;
+      kinds[index] = kind;
     }
 
     void discardExcessItems() {
-      if (items.size() <= maxCount) {
+      if (count <= maxCount) {
         return;
       }
-      double[] ranks = new double[items.size()];
-      for (int index = 0; index < ranks.length; index++) {
-        ranks[index] = computeRank(items.get(index).hash, items.get(index).rawBytes);
-      }
       // Selects the rank at sorted index maxCount, in linear time.
-      thresholdRank = Quantiles.scale(ranks.length - 1).index(maxCount).computeInPlace(ranks);
-      items.removeIf(item -> computeRank(item.hash, item.rawBytes) >= thresholdRank);
+      thresholdRank =
+          Quantiles.scale(count - 1).index(maxCount).computeInPlace(Arrays.copyOf(ranks, count));
+      int keptCount = 0;
+      for (int index = 0; index < count; index++) {
+        // An unconditional copy avoids a branch that is mispredicted half of the time.
+        setItem(keptCount, hashes[index], sizes[index], ranks[index], kinds[index]);
+        keptCount += ranks[index] < thresholdRank ? 1 : 0;
+      }
+      count = keptCount;
     }
 
     double computeProbability(long rawBytes) {
-      return Math.min(1, thresholdRank * getWeight(rawBytes));
-    }
-
-    private double computeRank(long hash, long rawBytes) {
-      return (double) ((hash >>> 11) + 1) * 0x1p-53 / getWeight(rawBytes);
-    }
-
-    private double getWeight(long rawBytes) {
-      return isWeighted ? (double) rawBytes : 1;
+      return Math.min(1, thresholdRank * (isWeighted ? (double) rawBytes : 1));
     }
   }
 }

@@ -4,13 +4,12 @@ import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Slice;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 
 /**
  * Divides the ascending keys of one namespace into {@link KeyIntervals}. It reads keys as
@@ -18,24 +17,6 @@ import java.util.PriorityQueue;
  * a device and a time, those are the gaps between devices.
  */
 final class KeyIntervalBuilder {
-  /**
-   * Two adjacent keys.
-   *
-   * @param depth the negated binary logarithm of their difference, so the widest has the least
-   * @param position the number of keys below the gap
-   */
-  private record Gap(int depth, long position, ByteString lowerKey, ByteString upperKey) {
-    int compareDepth(Gap other) {
-      return depth != other.depth
-          ? Integer.compare(depth, other.depth)
-          : Long.compare(position, other.position);
-    }
-
-    int getKeyBytes() {
-      return lowerKey.size() + upperKey.size();
-    }
-  }
-
   static final int MAX_GAP_COUNT = 4096;
 
   private static final int MAX_KEY_BYTES = 256 << 10;
@@ -44,15 +25,16 @@ final class KeyIntervalBuilder {
   private final int minGapBits;
   private final int maxGapCount;
 
-  /** The widest gaps, with the narrowest of them at the head. */
-  private final PriorityQueue<Gap> gaps =
-      new PriorityQueue<>((first, second) -> second.compareDepth(first));
+  // The candidate gaps, in key order. A depth is the negated binary logarithm of the difference of
+  // two adjacent keys, so the widest gap has the least. Each gap has both its keys in gapKeys.
+  private final IntArrayList gapDepths = new IntArrayList();
+  private final IntArrayList gapKeyOffsets = IntArrayList.of(0);
+  private final ByteBuilder gapKeys = new ByteBuilder();
 
   private final LongArrayList gapCountsByDepth = new LongArrayList();
   private final ByteBuilder lastKey = new ByteBuilder();
   private ByteString firstKey = ByteString.EMPTY;
   private long keyCount;
-  private int gapKeyBytes;
 
   /** Gaps of this depth or more were discarded for lack of space. */
   private int depthLimit = Integer.MAX_VALUE;
@@ -82,14 +64,68 @@ final class KeyIntervalBuilder {
     if (depth >= depthLimit) {
       return;
     }
-    Gap gap = new Gap(depth, keyCount, copyLastKey(), copyKey(key));
-    gaps.add(gap);
-    gapKeyBytes += gap.getKeyBytes();
-    while (gaps.size() > maxGapCount || gapKeyBytes > MAX_KEY_BYTES) {
-      Gap narrowest = gaps.remove();
-      gapKeyBytes -= narrowest.getKeyBytes();
-      depthLimit = narrowest.depth;
+    gapDepths.add(depth);
+    gapKeyOffsets.add(gapKeys.append(lastKey.getArray(), 0, lastKey.getLength()).getLength());
+    gapKeyOffsets.add(gapKeys.append(key).getLength());
+    if (gapDepths.size() > 2 * maxGapCount || gapKeys.getLength() > 2 * MAX_KEY_BYTES) {
+      retainWidestGaps(maxGapCount, Integer.MAX_VALUE);
     }
+  }
+
+  /**
+   * Keeps at most {@code maxCount} gaps and {@link #MAX_KEY_BYTES} of keys, with depths up to
+   * {@code maxDepth}. Of equally wide gaps, it prefers the first.
+   */
+  private void retainWidestGaps(long maxCount, int maxDepth) {
+    int[] counts = new int[gapCountsByDepth.size()];
+    int[] keyBytes = new int[counts.length];
+    for (int gap = 0; gap < gapDepths.size(); gap++) {
+      counts[gapDepths.getInt(gap)]++;
+      keyBytes[gapDepths.getInt(gap)] += getKeyBytes(gap);
+    }
+    // All gaps below partialDepth fit, and the rest of the limits is for the gaps of that depth.
+    long freeCount = maxCount;
+    int freeBytes = MAX_KEY_BYTES;
+    int partialDepth = 0;
+    while (partialDepth < Math.min(counts.length - 1, maxDepth)
+        && counts[partialDepth] <= freeCount
+        && keyBytes[partialDepth] <= freeBytes) {
+      freeCount -= counts[partialDepth];
+      freeBytes -= keyBytes[partialDepth++];
+    }
+    int keptCount = 0;
+    for (int gap = 0; gap < gapDepths.size(); gap++) {
+      int depth = gapDepths.getInt(gap);
+      if (depth == partialDepth) {
+        freeCount--;
+        freeBytes -= getKeyBytes(gap);
+      }
+      if (depth < partialDepth
+          || (depth == partialDepth && depth <= maxDepth && freeCount >= 0 && freeBytes >= 0)) {
+        moveGap(gap, keptCount++);
+      } else {
+        depthLimit = Math.min(depthLimit, depth);
+      }
+    }
+    gapDepths.size(keptCount);
+    gapKeyOffsets.size(2 * keptCount + 1);
+    gapKeys.truncate(gapKeyOffsets.getInt(2 * keptCount));
+  }
+
+  private int getKeyBytes(int gap) {
+    return gapKeyOffsets.getInt(2 * gap + 2) - gapKeyOffsets.getInt(2 * gap);
+  }
+
+  /** Moves a gap to {@code targetGap}, which is not above it and follows the kept ones. */
+  private void moveGap(int gap, int targetGap) {
+    int offset = gapKeyOffsets.getInt(2 * gap);
+    int targetOffset = gapKeyOffsets.getInt(2 * targetGap);
+    int lowerKeyBytes = gapKeyOffsets.getInt(2 * gap + 1) - offset;
+    int byteCount = getKeyBytes(gap);
+    System.arraycopy(gapKeys.getArray(), offset, gapKeys.getArray(), targetOffset, byteCount);
+    gapDepths.set(targetGap, gapDepths.getInt(gap));
+    gapKeyOffsets.set(2 * targetGap + 1, targetOffset + lowerKeyBytes);
+    gapKeyOffsets.set(2 * targetGap + 2, targetOffset + byteCount);
   }
 
   /**
@@ -124,14 +160,14 @@ final class KeyIntervalBuilder {
     if (keyCount == 0) {
       return List.of();
     }
-    int maxDepth = findMedianDepth() - minGapBits;
+    retainWidestGaps(
+        Math.min(maxGapCount, keyCount / MIN_KEYS_PER_GAP), findMedianDepth() - minGapBits);
     List<ByteString> bounds = new ArrayList<>(List.of(firstKey));
-    gaps.stream()
-        .filter(gap -> gap.depth <= maxDepth)
-        .sorted(Gap::compareDepth)
-        .limit(keyCount / MIN_KEYS_PER_GAP)
-        .sorted(Comparator.comparingLong(Gap::position))
-        .forEachOrdered(gap -> bounds.addAll(List.of(gap.lowerKey, gap.upperKey)));
+    for (int index = 1; index < gapKeyOffsets.size(); index++) {
+      int offset = gapKeyOffsets.getInt(index - 1);
+      bounds.add(
+          ByteString.copyFrom(gapKeys.getArray(), offset, gapKeyOffsets.getInt(index) - offset));
+    }
     bounds.add(copyLastKey());
     return bounds;
   }
