@@ -7,7 +7,6 @@ import io.netty.buffer.Unpooled;
 import io.rowshard.server.session.SessionTable.Field;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The stored form of a range's sessions; see docs/internals/formats/server.md. Every flush writes
@@ -34,6 +33,9 @@ final class SessionCheckpoint {
 
   /** The most by which varints make a session or an outcome longer than fixed widths do. */
   private static final int MAX_VARINT_EXCESS_BYTES = 8;
+
+  /** The memory that is charged for a session's outcomes covers a copy of this size. */
+  private static final int MAX_CACHED_BYTES = 256;
 
   private final Floors floors;
   private final SessionTable table;
@@ -73,8 +75,16 @@ final class SessionCheckpoint {
     try {
       long previousMillis = 0;
       for (int slot : table.listUsedSlots()) {
-        writeCompactSession(slot, previousMillis, target);
-        previousMillis = table.get(slot, Field.DEADLINE_MILLIS);
+        long deadlineMillis = table.get(slot, Field.DEADLINE_MILLIS);
+        target.writeFixed64NoTag(table.get(slot, Field.ID_HIGH));
+        target.writeFixed64NoTag(table.get(slot, Field.ID_LOW));
+        target.writeUInt64NoTag(table.get(slot, Field.HIGHEST_SEQUENCE));
+        target.writeSInt64NoTag(deadlineMillis - previousMillis);
+        target.writeUInt32NoTag(table.getOutcomeCount(slot));
+        previousMillis = deadlineMillis;
+        if (table.getOutcomeCount(slot) > 0) {
+          writeCompactOutcomes(slot, target, array);
+        }
       }
     } catch (IOException e) {
       throw new IllegalStateException("checkpoint exceeds its bound of " + array.length, e);
@@ -90,25 +100,25 @@ final class SessionCheckpoint {
         .writeLong(floors.outcomeMillis);
   }
 
-  private void writeCompactSession(int slot, long previousMillis, CodedOutputStream target)
+  /** {@code target} writes to {@code array}, behind the header. */
+  private void writeCompactOutcomes(int slot, CodedOutputStream target, byte[] array)
       throws IOException {
-    long sequence = table.get(slot, Field.HIGHEST_SEQUENCE);
-    long deadlineMillis = table.get(slot, Field.DEADLINE_MILLIS);
-    target.writeFixed64NoTag(table.get(slot, Field.ID_HIGH));
-    target.writeFixed64NoTag(table.get(slot, Field.ID_LOW));
-    target.writeUInt64NoTag(sequence);
-    target.writeSInt64NoTag(deadlineMillis - previousMillis);
-    target.writeUInt32NoTag(table.getOutcomeCount(slot));
-    if (table.getOutcomeCount(slot) > 0) {
-      List<RetainedOutcome> outcomes = table.getOutcomes(slot).getAll();
-      for (int index = 0; index < outcomes.size(); index++) {
-        RetainedOutcome outcome = outcomes.get(index);
-        target.writeUInt64NoTag(sequence - outcome.sequence());
-        target.writeUInt64NoTag(deadlineMillis - outcome.deadlineMillis());
-        target.writeUInt32NoTag(outcome.getStoredKind());
-        target.writeByteArrayNoTag(outcome.payload());
-        target.writeByteArrayNoTag(outcome.rowKey());
-      }
+    byte[] cached = table.getEncodedOutcomes(slot);
+    if (cached != null) {
+      target.writeRawBytes(cached);
+      return;
+    }
+    int startOffset = HEADER_BYTES + target.getTotalBytesWritten();
+    for (RetainedOutcome outcome : table.getOutcomes(slot).getAll()) {
+      target.writeUInt64NoTag(table.get(slot, Field.HIGHEST_SEQUENCE) - outcome.sequence());
+      target.writeUInt64NoTag(table.get(slot, Field.DEADLINE_MILLIS) - outcome.deadlineMillis());
+      target.writeUInt32NoTag(outcome.getStoredKind());
+      target.writeByteArrayNoTag(outcome.payload());
+      target.writeByteArrayNoTag(outcome.rowKey());
+    }
+    int endOffset = HEADER_BYTES + target.getTotalBytesWritten();
+    if (endOffset - startOffset <= MAX_CACHED_BYTES) {
+      table.setEncodedOutcomes(slot, Arrays.copyOfRange(array, startOffset, endOffset));
     }
   }
 

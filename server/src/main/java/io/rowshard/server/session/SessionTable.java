@@ -42,6 +42,12 @@ final class SessionTable {
   /** Of the sessions that have unacknowledged outcomes. */
   private final List<SessionOutcomes> outcomes = new ArrayList<>(0);
 
+  /**
+   * At the same indexes, the encodings that a checkpoint has cached since the session last changed.
+   * Encoding the objects of a session again would miss the CPU's cache five times.
+   */
+  private final List<byte @Nullable []> encodedOutcomes = new ArrayList<>(0);
+
   private long totalOutcomeCount;
 
   int find(SessionId id) {
@@ -61,6 +67,8 @@ final class SessionTable {
       sessionCount++;
       set(slot, Field.ID_HIGH, id.high());
       set(slot, Field.ID_LOW, id.low());
+    } else if (getOutcomeCount(slot) > 0) {
+      setEncodedOutcomes(slot, null);
     }
     set(slot, Field.HIGHEST_SEQUENCE, highestSequence);
     return slot;
@@ -160,6 +168,14 @@ final class SessionTable {
     return outcomes.get(getOutcomeIndex(slot));
   }
 
+  byte @Nullable [] getEncodedOutcomes(int slot) {
+    return encodedOutcomes.get(getOutcomeIndex(slot));
+  }
+
+  void setEncodedOutcomes(int slot, byte @Nullable [] encoding) {
+    encodedOutcomes.set(getOutcomeIndex(slot), encoding);
+  }
+
   private int getOutcomeIndex(int slot) {
     return (int) (get(slot, Field.OUTCOMES) >>> Integer.SIZE);
   }
@@ -184,10 +200,15 @@ final class SessionTable {
     setOutcomes(slot, newCount == 0 ? 0 : index, newCount);
     if (oldCount == 0 && newCount > 0) {
       outcomes.add(changed);
-    } else if (oldCount > 0 && newCount == 0) {
+      encodedOutcomes.add(null);
+    } else if (newCount > 0) {
+      encodedOutcomes.set(index, null);
+    } else if (oldCount > 0) {
       SessionOutcomes last = outcomes.remove(outcomes.size() - 1);
+      byte[] lastEncoding = encodedOutcomes.remove(encodedOutcomes.size() - 1);
       if (index < outcomes.size()) {
         outcomes.set(index, last);
+        encodedOutcomes.set(index, lastEncoding);
         setOutcomes(find(last.id), index, last.getAll().size());
       }
     }

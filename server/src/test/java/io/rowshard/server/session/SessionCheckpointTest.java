@@ -91,7 +91,11 @@ final class SessionCheckpointTest {
       live.advanceSession(id, sequence, deadlineMillis, NOW);
       List<RetainedOutcome> outcomes =
           expectedOutcomes.computeIfAbsent(id, unused -> new ArrayList<>());
-      switch (random.nextInt(5)) {
+      switch (random.nextInt(7)) {
+        case 2 -> {
+          byte[] unused = live.createCheckpoint(version); // Caches encodings.
+        }
+        case 3 -> {} // A put, which only advances the mark.
         case 0 -> {
           live.releaseSession(id);
           expectedOutcomes.remove(id);
@@ -105,6 +109,9 @@ final class SessionCheckpointTest {
           outcomes.add(
               new RetainedOutcome(
                   sequence, deadlineMillis, kind, generateBytes(random), generateBytes(random)));
+          if (random.nextBoolean()) {
+            byte[] unused = live.createCheckpoint(version);
+          }
           live.retainOutcome(id, outcomes.get(outcomes.size() - 1));
         }
       }
