@@ -8,6 +8,7 @@ import io.rowshard.protocol.proto.GarbageSample;
 import io.rowshard.protocol.proto.SampledItem;
 import io.rowshard.storage.compaction.GarbageEstimate;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,12 +46,12 @@ class GarbageEstimateEncodingTest {
     long rowBytes = (long) (4.0 * ITEM_COUNT * rawBytes / probability);
     GarbageEstimate older = new GarbageEstimate(createSample(1, rawBytes, 1), rowBytes);
 
-    older.compareWith(new GarbageEstimate(createSample(2, 1, probability), rowBytes));
+    new GarbageEstimate(createSample(2, 1, probability), rowBytes).hideItemsOf(List.of(older));
     assertThat(older.getHiddenShare()).isZero();
 
-    older.compareWith(new GarbageEstimate(createSample(1, 1, probability / 2), rowBytes));
-    older.compareWith(new GarbageEstimate(createSample(1, 1, probability), rowBytes));
-    older.compareWith(new GarbageEstimate(createSample(1, 1, probability / 3), rowBytes));
+    new GarbageEstimate(createSample(1, 1, probability / 2), rowBytes).hideItemsOf(List.of(older));
+    new GarbageEstimate(createSample(1, 1, probability), rowBytes).hideItemsOf(List.of(older));
+    new GarbageEstimate(createSample(1, 1, probability / 3), rowBytes).hideItemsOf(List.of(older));
     assertThat(older.getHiddenShare()).isCloseTo(0.25, withinPercentage(3));
   }
 

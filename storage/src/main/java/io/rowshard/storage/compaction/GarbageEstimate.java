@@ -78,18 +78,13 @@ public final class GarbageEstimate {
     return (int) (item >>> shift) & CODE_MASK;
   }
 
-  /** Returns the share of the rows' bytes that the runs given to {@link #compareWith} hide. */
+  /** Returns the share of the rows' bytes that newer runs hide; see {@link #hideItemsOf}. */
   public double getHiddenShare() {
     return hiddenShare;
   }
 
   public double getTombstoneShare() {
     return tombstoneShare;
-  }
-
-  /** Records what the run of the {@code newer} estimate overwrites or deletes. */
-  public void compareWith(GarbageEstimate newer) {
-    newer.hideItemsOf(List.of(this));
   }
 
   /** Records in each of {@code olderEstimates} what this run overwrites or deletes. */
