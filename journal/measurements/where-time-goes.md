@@ -109,3 +109,8 @@ Running the optimizing compiler at the lowest priority on half of the servers mo
 1. **The read of a closed log** is 0.5 s of one server's recovery of 0.6 s, and half of a rack's. It is nearly equal on all new owners, which wait for the same holders' scans.
 2. **Survivors of a rack have no spare CPU on these VMs**, where the network takes as much as Java, and the compiler a quarter of Java's share.
 3. **CPU for a row has not changed at this shape:** 61 µs in both runs. The profile is [flat](../design/runtime/foreground-cpu.md).
+
+## Questions for thirty servers
+
+1. Do datagrams lower the CPU of a real network path, and how many does a starved machine drop? Loopback has no driver and loses none.
+2. Does a recovery get shorter once its steps no longer wait for whole iterations of a saturated loop? One machine does not have the VMs' round trips or their cost of sending.
