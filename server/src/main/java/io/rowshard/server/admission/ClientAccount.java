@@ -18,8 +18,17 @@ public final class ClientAccount {
   /** A client that has not used its credit or prefetched page by then has paused or vanished. */
   public static final long NEXT_REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
+  /** A client changes its tenant after this many more bytes for another table. */
+  private static final int MAX_TABLE_LEAD_BYTES = 1 << 20;
+
   /** Maintained by {@link CreditPool}. */
   CreditPool.@Nullable Credit credit;
+
+  /** The table that has had most of the client's recent bytes, or 0 before the first. */
+  int tableId;
+
+  /** The lead of {@link #tableId} in a majority vote. */
+  private long tableLeadBytes;
 
   private final RpcPeer peer;
   private final MemoryBudget budget;
@@ -52,6 +61,15 @@ public final class ClientAccount {
 
   public RpcPeer getPeer() {
     return peer;
+  }
+
+  /** Counts {@code byteCount} bytes of writes to a table toward the client's {@link Tenant}. */
+  public void recordTable(int writtenTableId, int byteCount) {
+    long leadBytes = tableLeadBytes + (writtenTableId == tableId ? byteCount : -byteCount);
+    if (leadBytes <= 0) {
+      tableId = writtenTableId;
+    }
+    tableLeadBytes = Math.min(Math.abs(leadBytes), MAX_TABLE_LEAD_BYTES);
   }
 
   public Flow getWriteFlow() {

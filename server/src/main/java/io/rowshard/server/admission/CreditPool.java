@@ -1,15 +1,18 @@
 package io.rowshard.server.admission;
 
 import static io.rowshard.protocol.Limits.MIN_CREDIT_BYTES;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.rowshard.runtime.EventLoop;
-import java.util.Comparator;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which clients may send their backlogs, so that those wait in the clients' buffers and
@@ -17,7 +20,9 @@ import java.util.function.IntConsumer;
  *
  * <p>A client may have its <em>window</em> in flight, a fair share of the limit. For more it needs
  * a <em>credit</em>, which counts against the limit from its grant until the reply to the request
- * that used it. The client with the oldest row goes first. The limit follows the delay of writes.
+ * that used it. The limit follows the delay of writes. The {@link Tenant} that has had the least
+ * service goes first, and in it the client with the oldest row. A window depends only on the
+ * waiters of its client's tenant, so another tenant's backlog does not close it.
  */
 public final class CreditPool {
   /** Well below the scheduler's timeout, so that a request with a credit is not refused. */
@@ -31,9 +36,13 @@ public final class CreditPool {
   /** With older rows waiting, small requests would take the capacity that those need. */
   static final long MAX_LAG_NANOS = SECONDS.toNanos(2);
 
+  /** How often the tenants' rates are updated while there are writes. */
+  private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
   /** One client's entry in the queue. */
   public record Waiter(
       ClientAccount client,
+      int tableId,
       int requestedBytes,
       long oldestRowNanos,
       long startNanos,
@@ -52,80 +61,125 @@ public final class CreditPool {
   }
 
   /** A credit that its client has not used yet. */
-  record Credit(int byteCount, EventLoop.Timer timeout) {}
+  record Credit(Tenant tenant, int byteCount, EventLoop.Timer timeout) {}
+
+  /** A write request, from its arrival until its reply. */
+  public static final class Request {
+    private final Tenant tenant;
+    private final int byteCount;
+    private final boolean usesCredit;
+
+    private Request(Tenant tenant, int byteCount, boolean usesCredit) {
+      this.tenant = tenant;
+      this.byteCount = byteCount;
+      this.usesCredit = usesCredit;
+    }
+
+    /** Returns whether the request is part of a burst that yields to other tenants. */
+    public boolean isLimited() {
+      return tenant.isLimited;
+    }
+
+    boolean usesCredit() {
+      return usesCredit;
+    }
+  }
 
   private final EventLoop loop;
   private final long minLimitBytes;
   private final long maxLimitBytes;
-  private final NavigableSet<Waiter> waiters =
-      new TreeSet<>(
-          Comparator.comparingLong(Waiter::oldestRowNanos).thenComparingLong(Waiter::sequence));
+  private final BurstLimiter bursts;
+  private final Int2ObjectMap<Tenant> tenantsByTableId = new Int2ObjectLinkedOpenHashMap<>();
+  private final Set<Tenant> waitingTenants = new LinkedHashSet<>();
   private long limitBytes;
   private long usedBytes;
-  private long waitingBytes;
   private long nextSequence;
   private boolean isStepScheduled;
+  private boolean isUpdateScheduled;
+  private long updateNanos;
 
   CreditPool(EventLoop loop, long maxLimitBytes) {
     this.loop = loop;
     this.maxLimitBytes = maxLimitBytes;
     minLimitBytes = Math.min(MIN_LIMIT_BYTES, maxLimitBytes);
     limitBytes = minLimitBytes;
+    updateNanos = loop.getMonotonicNanos();
+    bursts = new BurstLimiter(updateNanos);
   }
 
-  /** Returns the bytes that a client may have in flight without a credit. */
-  public int getWindowBytes() {
-    if (usedBytes + waitingBytes <= limitBytes) {
+  private Tenant getTenant(int tableId) {
+    return tenantsByTableId.computeIfAbsent(tableId, unused -> new Tenant());
+  }
+
+  /** Returns the bytes that {@code client} may have in flight without a credit. */
+  public int getWindowBytes(ClientAccount client) {
+    Tenant tenant = getTenant(client.tableId);
+    long burstBytes = (tenant.getFreeBurstBytes() - tenant.waitingBytes) / 2;
+    return (int) Math.min(getWindowBytes(tenant), Math.max(MIN_WINDOW_BYTES, burstBytes));
+  }
+
+  private int getWindowBytes(Tenant tenant) {
+    if (usedBytes + tenant.waitingBytes <= limitBytes) {
       // The waiters only await the next step, so they are no sign of overload.
       return Ints.saturatedCast(limitBytes / 2);
     }
-    int shareBytes = getShareBytes();
-    if (shareBytes >= MIN_WINDOW_BYTES || waiters.isEmpty()) {
+    int shareBytes = getShareBytes(tenant);
+    if (shareBytes >= MIN_WINDOW_BYTES || tenant.waiters.isEmpty()) {
       return shareBytes;
     }
-    boolean isBehind = loop.getMonotonicNanos() - waiters.first().oldestRowNanos() > MAX_LAG_NANOS;
+    boolean isBehind = tenant.getOldestRowAgeNanos(loop.getMonotonicNanos()) > MAX_LAG_NANOS;
     return isBehind ? 0 : MIN_WINDOW_BYTES;
   }
 
-  private int getShareBytes() {
-    return Ints.saturatedCast(limitBytes / (2 + waiters.size()));
+  private int getShareBytes(Tenant tenant) {
+    long tenantBytes = tenant.isLimited ? Math.min(limitBytes, tenant.burstLimitBytes) : limitBytes;
+    return Ints.saturatedCast(tenantBytes / (2 + tenant.waiters.size()));
   }
 
   /** Queues a client. {@code grantListener} gets the size of its credit, in a later step. */
   public Waiter addWaiter(
       ClientAccount client, int requestedBytes, long oldestRowNanos, IntConsumer grantListener) {
-    Waiter waiter =
+    return addWaiter(
         new Waiter(
             client,
+            client.tableId,
             requestedBytes,
             oldestRowNanos,
             loop.getMonotonicNanos(),
             nextSequence++,
-            grantListener);
-    waiters.add(waiter);
-    waitingBytes += requestedBytes;
+            grantListener));
+  }
+
+  private Waiter addWaiter(Waiter waiter) {
+    Tenant tenant = getTenant(waiter.tableId());
+    tenant.waiters.add(waiter);
+    tenant.waitingBytes += waiter.requestedBytes();
+    waitingTenants.add(tenant);
     scheduleGrants();
     return waiter;
   }
 
   /** Returns the entry that replaces a queued one, whose client can now send an older row. */
   public Waiter promoteWaiter(Waiter waiter, long oldestRowNanos) {
-    Waiter promoted =
+    removeWaiter(waiter);
+    return addWaiter(
         new Waiter(
             waiter.client(),
+            waiter.tableId(),
             waiter.requestedBytes(),
             Math.min(waiter.oldestRowNanos(), oldestRowNanos),
             waiter.startNanos(),
             waiter.sequence(),
-            waiter.grantListener());
-    waiters.remove(waiter);
-    waiters.add(promoted);
-    return promoted;
+            waiter.grantListener()));
   }
 
   public void removeWaiter(Waiter waiter) {
-    if (waiters.remove(waiter)) {
-      waitingBytes -= waiter.requestedBytes();
+    Tenant tenant = getTenant(waiter.tableId());
+    if (tenant.waiters.remove(waiter)) {
+      tenant.waitingBytes -= waiter.requestedBytes();
+    }
+    if (tenant.waiters.isEmpty()) {
+      waitingTenants.remove(tenant);
     }
   }
 
@@ -138,17 +192,30 @@ public final class CreditPool {
     client.credit = null;
     credit.timeout().cancel();
     usedBytes -= credit.byteCount();
+    credit.tenant().inFlightBytes -= credit.byteCount();
     scheduleGrants();
     return true;
   }
 
-  /** Returns whether the request uses a credit, which {@link #finishRequest} must be told. */
-  public boolean startRequest(ClientAccount client, int requestBytes) {
-    boolean usesCredit = revokeCredit(client);
-    if (usesCredit) {
-      usedBytes += requestBytes;
+  /** Records a read, which is a reason to limit the bursts of other clients. */
+  public void recordRead(ClientAccount client) {
+    bursts.recordArrival(getTenant(client.tableId));
+  }
+
+  /** Starts a request, which uses the credit of {@code client} if it has one. */
+  public Request startRequest(ClientAccount client, int requestBytes) {
+    if (!isUpdateScheduled) {
+      isUpdateScheduled = true;
+      decayRates();
+      loop.schedule(UPDATE_INTERVAL_NANOS, this::updateTenants);
     }
-    return usesCredit;
+    Tenant tenant = getTenant(client.tableId);
+    bursts.recordArrival(tenant);
+    boolean usesCredit = revokeCredit(client);
+    usedBytes += usesCredit ? requestBytes : 0;
+    tenant.inFlightBytes += requestBytes;
+    tenant.recordRequest(requestBytes);
+    return new Request(tenant, requestBytes, usesCredit);
   }
 
   /**
@@ -157,28 +224,56 @@ public final class CreditPool {
    *
    * @param queueNanos the mean wait of the request's batches. The log admits only what it commits
    *     soon, so this includes any backlog of the log.
+   * @param latencyNanos the time since the request's arrival at the machine
    */
-  public void finishRequest(int requestBytes, boolean usesCredit, long queueNanos) {
+  public void finishRequest(Request request, long queueNanos, long latencyNanos) {
+    bursts.recordReply(request.tenant, request.byteCount, latencyNanos);
     double gain = Math.max(-0.5, 1 - (double) queueNanos / TARGET_QUEUE_NANOS);
     // A request within its window shows no need for a higher limit. A small one does not lower it
     // either, or the few slow ones among thousands would hold it at its minimum.
-    if (usesCredit || (gain < 0 && requestBytes > MIN_CREDIT_BYTES)) {
+    if (request.usesCredit || (gain < 0 && request.byteCount > MIN_CREDIT_BYTES)) {
       limitBytes =
           Longs.constrainToRange(
-              limitBytes + (long) (gain * requestBytes), minLimitBytes, maxLimitBytes);
+              limitBytes + (long) (gain * request.byteCount), minLimitBytes, maxLimitBytes);
     }
-    if (usesCredit) {
-      usedBytes -= requestBytes;
-      scheduleGrants();
-    }
+    usedBytes -= request.usesCredit ? request.byteCount : 0;
+    request.tenant.inFlightBytes -= request.byteCount;
+    scheduleGrants();
   }
 
-  private boolean canGrant() {
-    return !waiters.isEmpty() && usedBytes < limitBytes;
+  private void decayRates() {
+    long nowNanos = loop.getMonotonicNanos();
+    for (Tenant tenant : tenantsByTableId.values()) {
+      tenant.decayRates(nowNanos - updateNanos);
+    }
+    updateNanos = nowNanos;
+  }
+
+  private void updateTenants() {
+    isUpdateScheduled = false;
+    decayRates();
+    tenantsByTableId.values().removeIf(Tenant::isUnused);
+    bursts.update(tenantsByTableId.values(), updateNanos);
+    scheduleGrants();
+  }
+
+  /** Returns the tenant that gets the next credit, or null if none may get one now. */
+  private @Nullable Tenant findNextTenant() {
+    if (waitingTenants.isEmpty() || usedBytes >= limitBytes) {
+      return null;
+    }
+    Tenant next = null;
+    for (Tenant tenant : waitingTenants) {
+      if (tenant.getFreeBurstBytes() > 0
+          && (next == null || tenant.getServiceBytes() < next.getServiceBytes())) {
+        next = tenant;
+      }
+    }
+    return next;
   }
 
   private void scheduleGrants() {
-    if (!isStepScheduled && canGrant()) {
+    if (!isStepScheduled && findNextTenant() != null) {
       isStepScheduled = true;
       loop.execute(this::grantCredits);
     }
@@ -186,20 +281,22 @@ public final class CreditPool {
 
   /** A busy loop runs few steps a second, so a limit on their grants would limit the throughput. */
   private void grantCredits() {
-    while (canGrant()) {
-      Waiter waiter = waiters.first();
+    for (Tenant tenant; (tenant = findNextTenant()) != null; ) {
+      Waiter waiter = tenant.waiters.first();
       removeWaiter(waiter);
       ClientAccount client = waiter.client();
       int byteCount =
           Math.min(
               waiter.estimateBacklogBytes(loop.getMonotonicNanos()),
-              Math.max(MIN_CREDIT_BYTES, getShareBytes()));
+              Math.max(MIN_CREDIT_BYTES, getShareBytes(tenant)));
       revokeCredit(client);
       client.credit =
           new Credit(
+              tenant,
               byteCount,
               loop.schedule(ClientAccount.NEXT_REQUEST_TIMEOUT_NANOS, () -> revokeCredit(client)));
       usedBytes += byteCount;
+      tenant.inFlightBytes += byteCount;
       waiter.grantListener().accept(byteCount);
     }
     isStepScheduled = false;

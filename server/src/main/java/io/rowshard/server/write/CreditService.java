@@ -116,6 +116,10 @@ public final class CreditService {
       replaced.finish(CreditResponse.getDefaultInstance());
     }
     credits.revokeCredit(client);
+    RangeRoute route = rangeCount == 0 ? null : map.findRoute(request.getRangeIds(0));
+    if (route != null) {
+      client.recordTable(route.getTableId(), /* byteCount= */ 0); // It may not have written yet.
+    }
     Call call = new Call(client, request, responder);
     call.hold =
         HeldRequest.tryHold(
@@ -268,7 +272,7 @@ public final class CreditService {
       CreditResponse.Builder response =
           CreditResponse.newBuilder()
               .setCreditBytes(creditBytes)
-              .setWindowBytes(credits.getWindowBytes())
+              .setWindowBytes(credits.getWindowBytes(client))
               .setMapVersion(map.getVersion())
               .setIsIsolated(owner == null || owner.isIsolated());
       for (int index = 0; index < ranges.size(); index++) {

@@ -21,6 +21,7 @@ import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.ClientAccount;
+import io.rowshard.server.admission.CreditPool;
 import io.rowshard.server.load.LoadMonitor;
 import io.rowshard.server.load.RequestLoad;
 import io.rowshard.server.range.Grants;
@@ -60,7 +61,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
   private final ClientAccount client;
   private final Responder<ByteBuf> responder;
   private final int requestBytes;
-  private final boolean usesCredit;
+  private final CreditPool.Request creditRequest;
   private final long startNanos;
   private final long arrivalNanos;
   private final long groupDelayNanos;
@@ -84,7 +85,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
     this.responder = responder;
     load = new RequestLoad(factory.loadMonitor, responder);
     requestBytes = request.readableBytes();
-    usesCredit = factory.admission.getCredits().startRequest(client, requestBytes);
+    creditRequest = factory.admission.getCredits().startRequest(client, requestBytes);
     startNanos = factory.loop.getMonotonicNanos();
     arrivalNanos = startNanos - factory.loadMonitor.getDelays().estimateWaitNanos(startNanos);
     groupDelayNanos =
@@ -195,6 +196,11 @@ public final class WriteCall implements GroupCommitter.Waiter {
     return requestBytes;
   }
 
+  /** Returns whether the request is part of a burst that yields to other tables' clients. */
+  boolean isLimited() {
+    return creditRequest.isLimited();
+  }
+
   int getResponseBytes() {
     return response.writerIndex();
   }
@@ -261,7 +267,8 @@ public final class WriteCall implements GroupCommitter.Waiter {
 
   private void finishRequest() {
     long queueNanos = totalQueueNanos / Math.max(1, batchCount);
-    factory.admission.getCredits().finishRequest(requestBytes, usesCredit, queueNanos);
+    long latencyNanos = factory.loop.getMonotonicNanos() - arrivalNanos;
+    factory.admission.getCredits().finishRequest(creditRequest, queueNanos, latencyNanos);
   }
 
   private void sendResponse() {
@@ -270,7 +277,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
         response,
         factory.map.getVersion(),
         factory.timeMillis.getAsLong(),
-        factory.admission.getCredits().getWindowBytes());
+        factory.admission.getCredits().getWindowBytes(client));
     responder.respond(response);
   }
 }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 final class CreditPoolTest {
   private static final int MAX_LIMIT_BYTES = 16 << 20;
   private static final int GRANTS_AT_MIN_LIMIT = (int) MIN_LIMIT_BYTES / MIN_CREDIT_BYTES;
+  private static final int TABLE_ID = 1;
 
   private record Grant(ClientAccount client, long oldestRowNanos, int byteCount) {}
 
@@ -25,6 +26,7 @@ final class CreditPoolTest {
   private final SimulatedProcess process = simulation.addMachine("server").startProcess();
   private final CreditPool pool = new CreditPool(process, MAX_LIMIT_BYTES);
   private final List<Grant> grants = new ArrayList<>();
+  private final ClientAccount newcomer = createClient(TABLE_ID);
 
   @Test
   void oldestRowsGetCreditsUpToTheLimit() {
@@ -41,19 +43,19 @@ final class CreditPoolTest {
   @Test
   void smallRequestsNeedACreditOnlyWhileOldRowsOfManyClientsWait() {
     LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, process.getMonotonicNanos()));
-    assertThat(pool.getWindowBytes()).isEqualTo(CreditPool.MIN_WINDOW_BYTES);
+    assertThat(pool.getWindowBytes(newcomer)).isEqualTo(CreditPool.MIN_WINDOW_BYTES);
 
     simulation.runFor(Duration.ofNanos(CreditPool.MAX_LAG_NANOS).plusMillis(1));
 
-    assertThat(pool.getWindowBytes()).isZero();
+    assertThat(pool.getWindowBytes(newcomer)).isZero();
   }
 
   @Test
   void oldRowsThatFitTheLimitKeepTheWindowAndGetTheirCreditsInOneStep() {
-    int idleWindowBytes = pool.getWindowBytes();
+    int idleWindowBytes = pool.getWindowBytes(newcomer);
     long rowNanos = process.getMonotonicNanos() - 2 * CreditPool.MAX_LAG_NANOS;
     LongStream.range(0, 4_000).forEach(index -> addWaiter(100, rowNanos));
-    assertThat(pool.getWindowBytes()).isEqualTo(idleWindowBytes);
+    assertThat(pool.getWindowBytes(newcomer)).isEqualTo(idleWindowBytes);
 
     List<Integer> grantCounts = new ArrayList<>();
     process.execute(() -> grantCounts.add(grants.size()));
@@ -75,7 +77,7 @@ final class CreditPoolTest {
   void fewBulkClientsLeaveAWindowToOthers() {
     LongStream.range(0, 8).forEach(index -> addWaiter(4 << 20, index));
 
-    assertThat(pool.getWindowBytes()).isGreaterThan(50_000);
+    assertThat(pool.getWindowBytes(newcomer)).isGreaterThan(50_000);
   }
 
   @Test
@@ -115,13 +117,75 @@ final class CreditPoolTest {
   @Test
   void limitFollowsTheDelayOfLargeRequests() {
     sendRequests(TARGET_QUEUE_NANOS / 2);
-    assertThat(pool.getWindowBytes()).isEqualTo(MAX_LIMIT_BYTES / 2);
+    assertThat(pool.getWindowBytes(newcomer)).isEqualTo(MAX_LIMIT_BYTES / 2);
     for (int i = 0; i < 100_000; i++) {
-      pool.finishRequest(1_000, /* usesCredit= */ false, 2 * TARGET_QUEUE_NANOS);
+      pool.finishRequest(
+          pool.startRequest(newcomer, 1_000), 2 * TARGET_QUEUE_NANOS, 2 * TARGET_QUEUE_NANOS);
     }
-    assertThat(pool.getWindowBytes()).isEqualTo(MAX_LIMIT_BYTES / 2);
+    assertThat(pool.getWindowBytes(newcomer)).isEqualTo(MAX_LIMIT_BYTES / 2);
     sendRequests(2 * TARGET_QUEUE_NANOS);
-    assertThat(pool.getWindowBytes()).isEqualTo(MIN_LIMIT_BYTES / 2);
+    assertThat(pool.getWindowBytes(newcomer)).isEqualTo(MIN_LIMIT_BYTES / 2);
+  }
+
+  @Test
+  void backlogOfOneTableNeitherClosesTheWindowOfAnotherNorDelaysItsCredit() {
+    LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, process.getMonotonicNanos()));
+    simulation.runFor(Duration.ofNanos(CreditPool.MAX_LAG_NANOS).plusMillis(1));
+    ClientAccount neighbor = createClient(TABLE_ID + 1);
+
+    assertThat(pool.getWindowBytes(newcomer)).isZero();
+    assertThat(pool.getWindowBytes(neighbor)).isGreaterThan(500_000);
+
+    addWaiter(neighbor, 25_000, process.getMonotonicNanos());
+    useCredit(Iterables.getLast(grants), TARGET_QUEUE_NANOS);
+
+    assertThat(Iterables.getLast(grants).client()).isSameAs(neighbor);
+  }
+
+  @Test
+  void onlyABurstBesideAnotherClientIsLimited() {
+    ClientAccount neighbor = createClient(TABLE_ID + 1);
+    assertThat(sendLoad(neighbor, 10_000, Duration.ofMinutes(2), true)).as("usual load").isFalse();
+    assertThat(sendLoad(neighbor, 15_000, Duration.ofSeconds(5), true)).as("small rise").isFalse();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(sendLoad(newcomer, 50_000, Duration.ofSeconds(3), false)).as("alone").isFalse();
+    assertThat(sendLoad(newcomer, 50_000, Duration.ofSeconds(1), true)).isTrue();
+    assertThat(sendLoad(newcomer, 50_000, Duration.ofMinutes(1), true))
+        .as("never waited")
+        .isFalse();
+  }
+
+  @Test
+  void slowBurstIsHeldAtTheMinimumUntilItsRowsAreOld() {
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(sendLoad(newcomer, 50_000, Duration.ofSeconds(1), true)).isTrue();
+    long rowNanos = process.getMonotonicNanos();
+    LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, rowNanos));
+    runSteps();
+
+    assertThat(grants).hasSize((int) BurstLimiter.MIN_LIMIT_BYTES / MIN_CREDIT_BYTES);
+    assertThat(pool.getWindowBytes(newcomer)).isEqualTo(CreditPool.MIN_WINDOW_BYTES);
+    Duration maxAge = Duration.ofNanos(BurstLimiter.MAX_ROW_AGE_NANOS);
+    assertThat(sendLoad(newcomer, 50_000, maxAge.minusSeconds(1), true)).isTrue();
+    assertThat(sendLoad(newcomer, 50_000, Duration.ofSeconds(2), true)).isFalse();
+  }
+
+  /** Sends a slow request every 10 ms, and returns whether the last one was limited. */
+  private boolean sendLoad(
+      ClientAccount client, int requestBytes, Duration duration, boolean hasReader) {
+    ClientAccount reader = createClient(TABLE_ID + 2);
+    boolean isLimited = false;
+    for (long i = duration.toMillis() / 10; i > 0; i--) {
+      if (hasReader) {
+        pool.recordRead(reader);
+      }
+      CreditPool.Request request = pool.startRequest(client, requestBytes);
+      isLimited = request.isLimited();
+      pool.finishRequest(request, 0, 10 * BurstLimiter.TARGET_DELAY_NANOS);
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    return isLimited;
   }
 
   private void sendRequests(long queueNanos) {
@@ -134,7 +198,18 @@ final class CreditPoolTest {
 
   @CanIgnoreReturnValue
   private CreditPool.Waiter addWaiter(int requestedBytes, long oldestRowNanos) {
+    return addWaiter(createClient(TABLE_ID), requestedBytes, oldestRowNanos);
+  }
+
+  private static ClientAccount createClient(int tableId) {
     ClientAccount client = new ClientAccount(new FakePeer(), MemoryBudget.divide(1 << 30));
+    client.recordTable(tableId, 1);
+    return client;
+  }
+
+  @CanIgnoreReturnValue
+  private CreditPool.Waiter addWaiter(
+      ClientAccount client, int requestedBytes, long oldestRowNanos) {
     return pool.addWaiter(
         client,
         requestedBytes,
@@ -143,8 +218,9 @@ final class CreditPoolTest {
   }
 
   private void useCredit(Grant grant, long queueNanos) {
-    assertThat(pool.startRequest(grant.client(), grant.byteCount())).isTrue();
-    pool.finishRequest(grant.byteCount(), /* usesCredit= */ true, queueNanos);
+    CreditPool.Request request = pool.startRequest(grant.client(), grant.byteCount());
+    assertThat(request.usesCredit()).isTrue();
+    pool.finishRequest(request, queueNanos, queueNanos);
     runSteps();
   }
 
