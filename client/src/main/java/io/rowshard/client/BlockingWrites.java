@@ -44,7 +44,8 @@ final class BlockingWrites {
     try {
       CompletableFuture<Void> writable = core.whenWritable(mutation.getTable());
       if (!writable.isDone() || dispatcher.isBacklogged()) {
-        awaitCapacity(writable, expiryNanos);
+        // A finished write takes no space, so the rows of a slow server do not block its caller.
+        awaitCapacity(CompletableFuture.anyOf(writable, result), expiryNanos);
       }
     } catch (OutOfMemoryError e) {
       // The write is buffered. A caller that got this error instead of the future would repeat it.
@@ -113,12 +114,12 @@ final class BlockingWrites {
   }
 
   /** Waits for space in the buffer, and for slow callbacks, whose queue would otherwise grow. */
-  private void awaitCapacity(CompletableFuture<Void> writable, long expiryNanos) {
+  private void awaitCapacity(CompletableFuture<?> writable, long expiryNanos) {
     long startNanos = System.nanoTime();
     long nowNanos = core.getNowNanos();
     long timeoutNanos = Math.min(expiryNanos, nowNanos + deliveryTimeoutNanos) - nowNanos;
     try {
-      FutureWaits.get(writable, timeoutNanos);
+      FutureWaits.get(writable.exceptionally(failure -> null), timeoutNanos);
       while (dispatcher.isBacklogged() && System.nanoTime() - startNanos < timeoutNanos) {
         NANOSECONDS.sleep(BACKLOG_POLL_NANOS);
       }

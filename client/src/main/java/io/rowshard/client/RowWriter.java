@@ -39,9 +39,9 @@ public final class RowWriter implements AutoCloseable {
    * Buffers a copy of {@code mutation}. A client's writes to one row are applied in the order of
    * these calls, each at most once, also across its writers.
    *
-   * <p>Blocks while the buffer is full, at most for {@code deliveryTimeout}. The {@link
-   * OverflowPolicy} determines whether stalled ranges may fill it. An interrupted thread does not
-   * block; it behaves as in {@link #tryWrite}.
+   * <p>Blocks while the buffer is full and this write has no outcome, at most for {@code
+   * deliveryTimeout}. The {@link OverflowPolicy} determines whether stalled ranges may fill it. An
+   * interrupted thread does not block; it behaves as in {@link #tryWrite}.
    *
    * @return a future that completes when the mutation is synced on three machines and visible to
    *     every later read, or fails with a {@link WriteException} by {@code deliveryTimeout}

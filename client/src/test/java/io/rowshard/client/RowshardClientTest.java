@@ -22,6 +22,7 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.runtime.NettyRuntime;
 import java.io.IOException;
@@ -42,6 +43,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -279,6 +281,35 @@ class RowshardClientTest {
       release.countDown();
 
       assertThat(checks).allMatch(CompletableFuture::join);
+    }
+  }
+
+  @Test
+  void rangeWhoseRowsFillTheBufferBlocksOnlyItsOwnWriters() throws Exception {
+    AtomicBoolean isRefusing = new AtomicBoolean(true);
+    cluster.servers.get(0).admission =
+        batch -> {
+          MutationView row = batch.peek(new MutationView());
+          boolean isFirstRange = row.getBuffer().getByte(row.getKeyOffset()) == 'a';
+          return isFirstRange && isRefusing.get() ? WriteOutcome.RETRY : null;
+        };
+    config
+        .overflowPolicy(OverflowPolicy.BLOCK)
+        .bufferBytes(1 << 20)
+        .deliveryTimeout(ofSeconds(100));
+    try (RowshardClient client = RowshardClient.connect(config.build())) {
+      Future<?> blocked = threads.submit(() -> client.write(createPut("a", "x".repeat(2 << 20))));
+      while (client.getMetrics().getBufferedBytes() == 0) {
+        MILLISECONDS.sleep(1);
+      }
+
+      for (int index = 0; index < 100; index++) {
+        assertThat(client.write(createPut("b", "value"))).isCompleted();
+      }
+
+      assertThat(blocked).isNotDone();
+      isRefusing.set(false);
+      blocked.get();
     }
   }
 
