@@ -327,6 +327,12 @@ public final class ModelServer {
     sendCommit();
   }
 
+  /** Opens a range that was assigned while {@link #opensRanges} was false. */
+  void openRange(RangeRecord record) {
+    queueUpdate(record, RangeUpdate.newBuilder());
+    sendCommit();
+  }
+
   private void queueUpdate(RangeRecord record, RangeUpdate.Builder update) {
     pendingUpdates.put(
         record.getRangeId(),

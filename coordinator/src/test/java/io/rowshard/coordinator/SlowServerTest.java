@@ -179,6 +179,34 @@ class SlowServerTest {
         });
   }
 
+  /** Its eviction would discard the recovery, and add it to those of the other busy survivors. */
+  @Test
+  void slowestSurvivorOfARackIsNotEvictedWhileItsRecoveryAdvances() {
+    ControlPlane cluster =
+        new ControlPlane(12, 360, UnaryOperator.identity(), index -> "rack-" + index % 3);
+    cluster.runForSeconds(10);
+    ModelServer slowest = cluster.servers.get(1);
+    List<Long> ownRangeIds = listRangeIds(slowest);
+    slowest.opensRanges = false;
+    slowest.releasesRanges = false;
+    IntStream.of(0, 3, 6, 9).forEach(index -> cluster.serverMachines.get(index).cutPower());
+    cluster.runForSeconds(1);
+    List<RangeRecord> recoveringRanges =
+        slowest.getRanges().stream()
+            .filter(range -> !ownRangeIds.contains(range.getRangeId()))
+            .toList();
+    assertThat(recoveringRanges).hasSize(15);
+
+    for (RangeRecord range : recoveringRanges) {
+      runWithDelays(cluster, 1.25, (index, rangeCount) -> index == 1 ? 700 : 300);
+      slowest.openRange(range);
+    }
+    assertThat(cluster.getCount("evictions")).isEqualTo(4);
+
+    runWithDelays(cluster, 15, (index, rangeCount) -> index == 1 ? 200 : 10);
+    assertThat(cluster.getCount("evictions")).as("once it has recovered").isEqualTo(5);
+  }
+
   @Test
   void rackThatFailsOverTwelveSecondsIsEvictedServerByServer() {
     ControlPlane cluster = createFleet();

@@ -139,6 +139,26 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void prefersFollowersThatWereLateOnceToAListedSlowOne() {
+    Server slowServer = holders.get(1);
+    log.owner.service.setSlowServerIds(List.of(slowServer.serverId));
+    cluster.simulation.runFor(ofSeconds(1));
+    for (int round = 0; round < cluster.servers.size(); round++) {
+      Server follower = findCurrentFollower();
+      follower.process.pause();
+      cluster.simulation.schedule(ofMillis(300), follower.process::resume);
+      log.commitGroups(1);
+      cluster.simulation.runFor(ofMillis(400));
+    }
+    log.commitGroups(300);
+    long startBytes = slowServer.getCounter("log.bytes");
+
+    log.commitGroups(300);
+
+    assertThat(slowServer.getCounter("log.bytes")).isEqualTo(startBytes);
+  }
+
+  @Test
   void prefersFasterFollowersAndMeasuresALaggingOneAgainLater() {
     Server laggingServer = holders.get(1);
     laggingServer.getDisk().setExtraLatency(ofMillis(5));

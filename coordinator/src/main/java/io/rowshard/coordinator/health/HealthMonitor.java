@@ -95,6 +95,7 @@ public final class HealthMonitor {
 
   private Observation observeServer(Server server, boolean failedOpen, long moveStallNanos) {
     ServerContact contact = server.contact;
+    server.recoveryLoad.recordProgress(contact.lastContactNanos, server.getOpeningRangeCount());
     return new Observation(
         server.id,
         server.info.getMachine(),

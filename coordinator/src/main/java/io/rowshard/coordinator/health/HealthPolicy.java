@@ -148,7 +148,7 @@ final class HealthPolicy {
             Cause.SHED_TIMEOUT,
             member ->
                 member.health.capacity().isShedding() && !isSingleStall(member)
-                    ? member.observed.moveStallNanos()
+                    ? member.observed.moveStallNanos() / getTimeoutFactor(member)
                     : 0,
             Math.max(slowTimeoutNanos * 3 / 4, recoveryNanos)));
   }
@@ -191,7 +191,7 @@ final class HealthPolicy {
     } else if (delayLimits.isDelayHigh(member.observed)) {
       next =
           previous.addHighDelay(
-              elapsedTimeouts / (isRecovering(member) ? RECOVERING_FACTOR : 1),
+              elapsedTimeouts / getTimeoutFactor(member),
               mayShed && !member.observed.leaving(),
               member.observed.lastDelayMillis() > delayLimits.severeMillis());
     } else {
@@ -354,9 +354,13 @@ final class HealthPolicy {
   private long measureStallNanos(Member member) {
     return member.health.isStalled()
         ? Math.min(
-            member.observed.logStallNanos() / (isRecovering(member) ? RECOVERING_FACTOR : 1),
+            member.observed.logStallNanos() / getTimeoutFactor(member),
             2 * (nowNanos - member.health.sinceNanos()))
         : 0;
+  }
+
+  private int getTimeoutFactor(Member member) {
+    return isRecovering(member) ? RECOVERING_FACTOR : 1;
   }
 
   private boolean isRecovering(Member member) {

@@ -14,16 +14,28 @@ public final class RecoveryLoad {
   private long lastRangeNanos;
   private long lastLoadNanos;
 
+  /** The fewest unopened ranges since that load arrived. Later moves thus do not prolong it. */
+  private int minOpeningCount;
+
   /** Records one range to recover, with which the server owns {@code ownedCount}. */
   public void addRange(long nowNanos, int ownedCount) {
     rangeCount = nowNanos - lastRangeNanos < WINDOW_NANOS ? rangeCount + 1 : 1;
     lastRangeNanos = nowNanos;
     if (rangeCount >= MIN_SHARE * ownedCount) {
       lastLoadNanos = nowNanos;
+      minOpeningCount = Integer.MAX_VALUE;
     }
   }
 
-  /** Returns when the server last received such a load, or 0 if not in this term. */
+  /** Prolongs the load for as long as its ranges keep opening. */
+  void recordProgress(long lastContactNanos, int openingCount) {
+    if (openingCount < minOpeningCount && lastContactNanos - lastLoadNanos < WINDOW_NANOS) {
+      minOpeningCount = openingCount;
+      lastLoadNanos = Math.max(lastLoadNanos, lastContactNanos);
+    }
+  }
+
+  /** Returns when the server last received or advanced such a load, or 0 if not in this term. */
   long getLastLoadNanos() {
     return lastLoadNanos;
   }

@@ -45,11 +45,15 @@ public final class Placement {
   private static final int INACTIVE_PENALTY = 5;
   private static final int SUSPECT_PENALTY = 10;
 
+  /** The coordinator has seen a lasting delay, where a suspect may have been late only once. */
+  private static final int SLOW_PENALTY = SUSPECT_PENALTY + INACTIVE_PENALTY;
+
   /** For a suspect that may not respond. Even a full disk is better, because it fails at once. */
   private static final int UNRESPONSIVE_PENALTY = 2 * SUSPECT_PENALTY;
 
   /** One replica that will not respond is worse than any number that may be late. */
-  private static final int SILENT_RACK_PENALTY = (REPLICA_COUNT + 1) * UNRESPONSIVE_PENALTY;
+  private static final int SILENT_RACK_PENALTY =
+      (REPLICA_COUNT + 1) * (SLOW_PENALTY + UNRESPONSIVE_PENALTY);
 
   /** What is derived from one version of the map. */
   private record View(
@@ -386,11 +390,12 @@ public final class Placement {
     }
     ServerInfo server = map.getServer(serverId);
     boolean active = server != null && Topology.acceptsNewFiles(server);
-    boolean suspect =
-        isSlow(serverId) || lateServers.contains(serverId) || failedServers.contains(serverId);
+    boolean suspect = lateServers.contains(serverId) || failedServers.contains(serverId);
     int suspectPenalty =
         silentRacks.isUnresponsive(serverId) ? UNRESPONSIVE_PENALTY : SUSPECT_PENALTY;
-    return (active ? 0 : INACTIVE_PENALTY) + (suspect ? suspectPenalty : 0);
+    return (active ? 0 : INACTIVE_PENALTY)
+        + (isSlow(serverId) ? SLOW_PENALTY : 0)
+        + (suspect ? suspectPenalty : 0);
   }
 
   /** Returns a new list of the servers that can receive a replica. */
