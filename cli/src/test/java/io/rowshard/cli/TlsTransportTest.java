@@ -1,5 +1,10 @@
 package io.rowshard.cli;
 
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLContext;
+import java.nio.ByteBuffer;
+import java.io.UncheckedIOException;
+import com.google.common.io.Closer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -50,6 +55,9 @@ final class TlsTransportTest {
   private FragmentingSocket transport;
   private SSLSocket socket;
 
+  /** Confined to the server's loop. */
+  private Runnable frameListener = () -> {};
+
   @BeforeEach
   void connectToEchoServer(@TempDir Path directory) throws Exception {
     CertificateAuthority.create(directory.resolve("authority"), Duration.ofDays(10))
@@ -91,6 +99,50 @@ final class TlsTransportTest {
       }
       assertEcho(2 + random.nextInt(1 << random.nextInt(17)));
     }
+  }
+
+  @Test
+  void frameOvertakesABacklogOfHandshakes() throws Exception {
+    List<Socket> starting = new ArrayList<>();
+    try (Closer closer = Closer.create()) {
+      for (int i = 0; i < 100; i++) {
+        starting.add(closer.register(new Socket(transport.getInetAddress(), transport.getPort())));
+      }
+      assertEcho(100);
+      assertEcho(100); // The server has accepted all sockets.
+      SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+      engine.setUseClientMode(true);
+      ByteBuffer hello = ByteBuffer.allocate(1 << 15);
+      engine.wrap(ByteBuffer.allocate(0), hello);
+      CompletableFuture<Long> answeredCount = new CompletableFuture<>();
+
+      // The loop is blocked until the handshakes, and then the frame, wait in their sockets.
+      runtime.call(
+          () -> {
+            for (Socket other : starting) {
+              other.getOutputStream().write(hello.array(), 0, hello.position());
+            }
+            frameListener = () -> answeredCount.complete(countReadableSockets(starting));
+            return sendFrame(100);
+          });
+
+      assertThat(answeredCount.get()).isZero();
+      for (Socket other : starting) {
+        assertThat(other.getInputStream().read()).as("the type of a handshake record").isEqualTo(22);
+      }
+    }
+  }
+
+  private static long countReadableSockets(List<Socket> sockets) {
+    long readableCount = 0;
+    try {
+      for (Socket each : sockets) {
+        readableCount += Integer.signum(each.getInputStream().available());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return readableCount;
   }
 
   @Test
@@ -204,6 +256,7 @@ final class TlsTransportTest {
 
     @Override
     public void onFrame(ByteBuf frame) {
+      frameListener.run();
       byte[] content = ByteBufUtil.getBytes(frame);
       connection.send(
           network.getAllocator().ioBuffer().writeInt(content.length).writeBytes(content));

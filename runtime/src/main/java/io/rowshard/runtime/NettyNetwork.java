@@ -309,9 +309,10 @@ final class NettyNetwork implements Network {
     FrameReader.Budget budget = new FrameReader.Budget(capacityBytes, largeFrames);
     ReceiveBuffers receiveBuffers =
         new ReceiveBuffers(isReceiverFull, largeFrames::hasWaitingFrames);
+    HandshakeScheduler handshakes = new HandshakeScheduler(eventLoop);
     return channel -> {
       if (credentials != null) {
-        channel.pipeline().addLast(credentials.createServerHandler(ALLOCATOR));
+        channel.pipeline().addLast(credentials.createServerHandler(ALLOCATOR, handshakes.createExecutor(channel)));
       }
       registerChannel(
           channel,

@@ -1,5 +1,6 @@
 package io.rowshard.runtime;
 
+import java.util.concurrent.Executor;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import io.rowshard.runtime.PeerIdentity.Role;
@@ -138,8 +139,8 @@ public final class TlsCredentials {
     return material.createClientHandler(allocator);
   }
 
-  SslHandler createServerHandler(ByteBufAllocator allocator) {
-    return material.createServerHandler(allocator);
+  SslHandler createServerHandler(ByteBufAllocator allocator, Executor taskExecutor) {
+    return material.createServerHandler(allocator, taskExecutor);
   }
 
   public static PeerIdentity getPeerIdentity(SSLSession session) throws SSLException {

@@ -1,5 +1,6 @@
 package io.rowshard.runtime;
 
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -32,14 +33,15 @@ final class TlsHandler extends SslHandler {
 
   private boolean isReading;
 
-  private TlsHandler(SSLEngine engine) {
-    super(engine);
+  private TlsHandler(SSLEngine engine, Executor taskExecutor) {
+    super(engine, taskExecutor);
     this.engine = engine;
   }
 
   /** Only the engine of {@code newHandler} accepts an incomplete record. */
-  static TlsHandler create(SslContext sslContext, ByteBufAllocator allocator) {
-    return new TlsHandler(sslContext.newHandler(allocator).engine());
+  static TlsHandler create(
+      SslContext sslContext, ByteBufAllocator allocator, Executor taskExecutor) {
+    return new TlsHandler(sslContext.newHandler(allocator).engine(), taskExecutor);
   }
 
   /** The JDK's engine needs whole records and delegated tasks, which only Netty provides. */
@@ -61,6 +63,14 @@ final class TlsHandler extends SslHandler {
       super.channelRead(readContext, message);
     } finally {
       isReading = false;
+    }
+  }
+
+  /** Netty would read without bound while a {@link HandshakeScheduler} has paused the channel. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext readContext) throws Exception {
+    if (readContext.channel().config().isAutoRead() || handshakeFuture().isDone()) {
+      super.channelReadComplete(readContext);
     }
   }
 

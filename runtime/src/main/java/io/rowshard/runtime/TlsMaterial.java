@@ -1,5 +1,7 @@
 package io.rowshard.runtime;
 
+import io.netty.util.concurrent.ImmediateExecutor;
+import java.util.concurrent.Executor;
 import static io.rowshard.runtime.TlsCredentials.PROTOCOL;
 
 import com.google.common.base.Suppliers;
@@ -150,11 +152,11 @@ final class TlsMaterial {
   }
 
   SslHandler createClientHandler(ByteBufAllocator allocator) {
-    return TlsHandler.create(clientContext.get(), allocator);
+    return TlsHandler.create(clientContext.get(), allocator, ImmediateExecutor.INSTANCE);
   }
 
-  SslHandler createServerHandler(ByteBufAllocator allocator) {
-    return TlsHandler.create(serverContext.get(), allocator);
+  SslHandler createServerHandler(ByteBufAllocator allocator, Executor taskExecutor) {
+    return TlsHandler.create(serverContext.get(), allocator, taskExecutor);
   }
 
   private SslContext createClientContext() {
