@@ -108,8 +108,6 @@ final class SocketRelay {
         deferrableShare += (Long.signum(delayNanos) - deferrableShare) * SHARE_SMOOTHING;
         if (delayNanos > 0) {
           holdDelivery(source, delivery, delayNanos);
-        } else if (System.currentTimeMillis() / 1000 % 5 == 2 && Boolean.getBoolean("barrierVariants")) {
-          source.deliverWithin(29_166_375 / 4, relayLoop.getMonotonicNanos(), delivery);
         } else {
           keepAlives.addReceiver(socket);
           source.deliverNow(delivery);

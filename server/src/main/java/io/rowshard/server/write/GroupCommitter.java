@@ -174,17 +174,6 @@ public final class GroupCommitter {
    * waits for a barrier, but for no other group.
    */
   public void holdForLsn(Waiter waiter, long lsn) {
-    long variant = Boolean.getBoolean("barrierVariants") ? System.currentTimeMillis() / 1000 % 5 : 0;
-    long untilGroupNanos = 29_166_375 - loop.getMonotonicNanos() % 29_166_375;
-    if (variant == 1 && lsn <= committedLsn) {
-      waiter.onCommit();
-      return;
-    }
-    if (variant == 4 || (variant == 3 && untilGroupNanos < 10_000_000)) {
-      groupWaiters.add(waiter);
-      scheduleAppend(loop.getMonotonicNanos() + 40_000_000);
-      return;
-    }
     if (lsn > appendedLsn) {
       holdForAllRecords(waiter, loop.getMonotonicNanos());
     } else if (lsn > committedLsn || isClosed) {
