@@ -1,12 +1,8 @@
 package io.rowshard.cli;
 
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLContext;
-import java.nio.ByteBuffer;
-import java.io.UncheckedIOException;
-import com.google.common.io.Closer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.rowshard.cli.certs.CertificateAuthority;
@@ -22,6 +18,7 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -30,18 +27,26 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Uses the JDK's TLS implementation as the peer of a port that echoes frames. */
@@ -54,6 +59,8 @@ final class TlsTransportTest {
   private final Random random = new Random(1);
   private FragmentingSocket transport;
   private SSLSocket socket;
+  private Network network;
+  private SSLSocketFactory socketFactory;
 
   /** Confined to the server's loop. */
   private Runnable frameListener = () -> {};
@@ -67,20 +74,14 @@ final class TlsTransportTest {
             Instant.now().plus(Duration.ofDays(1)),
             directory.resolve("node"));
     TlsCredentials credentials = TlsCredentials.load(directory.resolve("node"));
-    Network network = runtime.createNetwork(credentials);
-    Address address;
-    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = new Address("127.0.0.1", probe.getLocalPort());
-    }
+    network = runtime.createNetwork(credentials);
+    socketFactory = credentials.createSslContext(Role.NODE).getSocketFactory();
+    Address address = findFreeAddress();
     runtime.call(
         () -> network.listen(address, 1 << 20, connection -> new EchoHandler(network, connection)));
     transport = new FragmentingSocket(address);
     socket =
-        (SSLSocket)
-            credentials
-                .createSslContext(Role.NODE)
-                .getSocketFactory()
-                .createSocket(transport, address.host(), address.port(), true);
+        (SSLSocket) socketFactory.createSocket(transport, address.host(), address.port(), true);
     assertEcho(100);
   }
 
@@ -128,8 +129,40 @@ final class TlsTransportTest {
 
       assertThat(answeredCount.get()).isZero();
       for (Socket other : starting) {
-        assertThat(other.getInputStream().read()).as("the type of a handshake record").isEqualTo(22);
+        assertThat(other.getInputStream().read())
+            .as("the type of a handshake record")
+            .isEqualTo(22);
       }
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void clientPortGrantsDatagramsWithANewKey() throws Exception {
+    Address address = findFreeAddress();
+    runtime.call(
+        () ->
+            network.listenForClients(
+                address, 1 << 20, frame -> 1_000, accepted -> new EchoHandler(network, accepted)));
+    Set<ByteBuffer> keys = new HashSet<>();
+    for (int i = 0; i < 2; i++) {
+      try (Socket client = socketFactory.createSocket(address.host(), address.port())) {
+        // The control frame that asks for datagrams, and a deferrable frame.
+        client
+            .getOutputStream()
+            .write(HexFormat.of().parseHex("0000000701feffffffff01" + "000000020000"));
+        DataInputStream input = new DataInputStream(client.getInputStream());
+        byte[] grant = input.readNBytes(input.readInt());
+
+        assertThat(grant).startsWith(HexFormat.of().parseHex("01feffffffff02")).hasSize(7 + 8 + 16);
+        assertThat(keys.add(ByteBuffer.wrap(grant, 7 + 8, 16))).isTrue();
+      }
+    }
+  }
+
+  private static Address findFreeAddress() throws IOException {
+    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address("127.0.0.1", probe.getLocalPort());
     }
   }
 

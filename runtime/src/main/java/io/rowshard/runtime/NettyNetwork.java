@@ -312,7 +312,10 @@ final class NettyNetwork implements Network {
     HandshakeScheduler handshakes = new HandshakeScheduler(eventLoop);
     return channel -> {
       if (credentials != null) {
-        channel.pipeline().addLast(credentials.createServerHandler(ALLOCATOR, handshakes.createExecutor(channel)));
+        channel
+            .pipeline()
+            .addLast(
+                credentials.createServerHandler(ALLOCATOR, handshakes.createExecutor(channel)));
       }
       registerChannel(
           channel,

@@ -1,7 +1,5 @@
 package io.rowshard.runtime;
 
-import io.netty.util.concurrent.ImmediateExecutor;
-import java.util.concurrent.Executor;
 import static io.rowshard.runtime.TlsCredentials.PROTOCOL;
 
 import com.google.common.base.Suppliers;
@@ -11,6 +9,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.ImmediateExecutor;
 import io.rowshard.runtime.PeerIdentity.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
