@@ -69,6 +69,28 @@ class CommitTest {
         .toList();
   }
 
+  /** A moved file has no replica on its owner, and no decommission has waited for its holders. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, true"})
+  void runWhoseHoldersAreAllDecommissionedIsRefused(int removedCount, boolean isRefused) {
+    FileInfo.Builder file = FileInfo.newBuilder().setFileId(unusedFileId).setLength(1);
+    for (int index = 0; index < 3; index++) {
+      ModelServer holder = cluster.addServer();
+      cluster.runForSeconds(1);
+      file.addServerIds(holder.getServerId());
+      if (index < removedCount) {
+        cluster.runCommand(AdminRequests.setServerState(holder.getAddress(), ServerInfo.State.DECOMMISSIONED));
+      }
+    }
+    CommitRequest.Builder commit =
+        createCommit(SEQUENCE, cluster.readRange(rangeId).getEpoch(), unusedFileId);
+    commit
+        .getRangesBuilder(0)
+        .setManifest(Manifests.createManifest(List.of(RunInfo.newBuilder().setFile(file).build())));
+
+    assertThat(sendCommit(commit).getLogClosed()).isEqualTo(isRefused);
+  }
+
   @Test
   void delayedDuplicateIsAnsweredButNotApplied() {
     sendCommit(createCommit(SEQUENCE, 1, unusedFileId));

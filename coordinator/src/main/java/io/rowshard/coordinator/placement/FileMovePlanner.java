@@ -37,12 +37,15 @@ final class FileMovePlanner {
 
   private final DiskUse disks;
   private final Topology topology;
+  private final boolean keepsSnapshots;
   private final ListMultimap<Integer, List<Integer>> copysetsByServerId =
       ArrayListMultimap.create();
   private final Int2IntOpenHashMap moveCountsByServerId = new Int2IntOpenHashMap();
   private final List<FileMove> moves = new ArrayList<>();
 
-  FileMovePlanner(DiskUse disks, Topology topology) {
+  /** With {@code keepsSnapshots}, no file of a snapshot moves. */
+  FileMovePlanner(DiskUse disks, Topology topology, boolean keepsSnapshots) {
+    this.keepsSnapshots = keepsSnapshots;
     this.disks = disks;
     this.topology = topology;
   }
@@ -61,7 +64,7 @@ final class FileMovePlanner {
         .listSegments()
         .forEach(segment -> copysets.add(segment.getServerIdsList().stream().sorted().toList()));
     copysets.forEach(this::addCopyset);
-    List<Candidate> copyable = files.getCandidates().stream().filter(Candidate::canCopy).toList();
+    List<Candidate> copyable = files.getCandidates().stream().filter(each -> each.canCopy() && !(keepsSnapshots && each.isInSnapshot())).toList();
     copyable.forEach(this::planMove);
     if (moves.isEmpty()) {
       // A trim rewrites the whole run, and leaves files that a later round can copy.

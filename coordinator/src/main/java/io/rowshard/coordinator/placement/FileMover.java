@@ -116,6 +116,7 @@ public final class FileMover {
   private int planSize;
   private int emptyPlanCount;
   private boolean isPlanning;
+  private boolean isBackingUp;
 
   /** Whether moves continue to the stop tolerance. */
   private boolean hasStarted;
@@ -186,6 +187,14 @@ public final class FileMover {
       loggedBytes = movedBytes;
       nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
     }
+    // A backup names runs by their IDs, so it would restart and upload each moved run again.
+    boolean wasBackingUp = isBackingUp;
+    isBackingUp =
+        metadata.getServers().stream()
+            .anyMatch(each -> each.isResponsive() && each.contact.getHeartbeat().getUploadingBackup());
+    if (isBackingUp && !wasBackingUp) {
+      discardPlan();
+    }
     int plannedCount = owners.values().stream().mapToInt(each -> each.plannedMoves.size()).sum();
     if (!hasStarted || !isEnabled()) {
       discardPlan();
@@ -251,7 +260,7 @@ public final class FileMover {
   }
 
   private void startPlanning(DiskUse disks) {
-    FileMovePlanner planner = new FileMovePlanner(disks, files.getTopology());
+    FileMovePlanner planner = new FileMovePlanner(disks, files.getTopology(), /* keepsSnapshots= */ isBackingUp);
     ManifestSnapshot manifests = metadata.snapshotManifests();
     IntSet snapshotTableIds = new IntOpenHashSet();
     metadata

@@ -54,6 +54,10 @@ final class MovableFiles {
       this.sampledReferrer = sampledReferrer;
     }
 
+    boolean isInSnapshot() {
+      return isInSnapshot;
+    }
+
     /** Returns whether one copy can replace the file, because snapshots adopt any copy. */
     boolean canCopy() {
       return !sharesShards && liveReferrers.size() <= 1;

@@ -35,11 +35,15 @@ public final class BackupService {
 
   private static final long POLL_WAIT_NANOS = SECONDS.toNanos(1);
 
+  /** Covers the time in which a job lists its snapshot and its location for another pass. */
+  private static final long UPLOAD_GAP_NANOS = SECONDS.toNanos(30);
+
   private final EventLoop loop;
   private final RunFiles files;
   private final Admission admission;
   private final Map<Long, RunDownload> downloadsByToken = new LinkedHashMap<>();
   private final TransferLimiter limiter;
+  private long uploadingUntilNanos = Long.MIN_VALUE;
 
   public BackupService(
       EventLoop loop, RunFiles files, Admission admission, TransferLimiter limiter) {
@@ -47,6 +51,11 @@ public final class BackupService {
     this.loop = loop;
     this.files = files;
     this.limiter = limiter;
+  }
+
+  /** Returns whether a backup has recently asked for a part. */
+  public boolean isUploading() {
+    return loop.getMonotonicNanos() < uploadingUntilNanos;
   }
 
   public void handleUpload(UploadPartRequest request, Responder<Empty> responder) {
@@ -65,6 +74,7 @@ public final class BackupService {
       responder.fail(e);
       return;
     }
+    uploadingUntilNanos = loop.getMonotonicNanos() + UPLOAD_GAP_NANOS;
     byte[] part = new byte[run.getLength(partIndex) + BackupRepository.TRAILER_BYTES];
     CompletableFuture<Empty> upload =
         readContent(run, partIndex, part)

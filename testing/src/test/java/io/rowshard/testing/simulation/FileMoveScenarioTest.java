@@ -1,5 +1,11 @@
 package io.rowshard.testing.simulation;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import io.rowshard.runtime.Address;
+import io.rowshard.protocol.proto.BackupLocation;
+import io.rowshard.backup.ClusterCalls;
+import io.rowshard.backup.BackupJob;
 import static io.rowshard.testing.history.SecretSearch.createSecret;
 import static io.rowshard.testing.simulation.OpenBugSteps.createKey;
 import static io.rowshard.testing.simulation.OpenBugSteps.createKeys;
@@ -128,6 +134,29 @@ class FileMoveScenarioTest {
     assertThat(sumStoredBytes()).as("the stored bytes").isLessThan(storedBytes * 21 / 20);
     simulation.await(scenario.getAdmin().restoreSnapshot("first", TABLE, "restored"));
     assertRowsAreIntact("restored");
+  }
+
+  @Test
+  void runsOfASnapshotStayDuringABackup(@TempDir Path directory) {
+    startCluster(FOUR_MACHINES);
+    saveRows();
+    simulation.await(scenario.getAdmin().createSnapshot("first", List.of(TABLE)));
+    ClusterCalls calls =
+        new ClusterCalls(
+            scenario.observerProcess,
+            scenario.observerProcess.getNetwork(),
+            List.of(Address.parse(getClientAddress(cluster.getServers().get(0)))));
+    BackupLocation location = BackupLocation.newBuilder().setDirectory(directory.toString()).build();
+    simulation.await(
+        new BackupJob(calls, location, "first", 1 << 20).start(4, MOVE_TIME, (done, total) -> {}));
+    List<FileInfo> files = listLargeFiles();
+
+    addServers(FOUR_MACHINES, DISK_BYTES);
+    simulation.runFor(ofSeconds(20));
+
+    assertThat(listLargeFiles()).isEqualTo(files);
+    simulation.runFor(ofSeconds(20));
+    assertDisksBecomeEven();
   }
 
   @Test
