@@ -79,7 +79,8 @@ class CommitTest {
       cluster.runForSeconds(1);
       file.addServerIds(holder.getServerId());
       if (index < removedCount) {
-        cluster.runCommand(AdminRequests.setServerState(holder.getAddress(), ServerInfo.State.DECOMMISSIONED));
+        cluster.runCommand(
+            AdminRequests.setServerState(holder.getAddress(), ServerInfo.State.DECOMMISSIONED));
       }
     }
     CommitRequest.Builder commit =

@@ -64,7 +64,10 @@ final class FileMovePlanner {
         .listSegments()
         .forEach(segment -> copysets.add(segment.getServerIdsList().stream().sorted().toList()));
     copysets.forEach(this::addCopyset);
-    List<Candidate> copyable = files.getCandidates().stream().filter(each -> each.canCopy() && !(keepsSnapshots && each.isInSnapshot())).toList();
+    List<Candidate> copyable =
+        files.getCandidates().stream()
+            .filter(each -> each.canCopy() && !(keepsSnapshots && each.isInSnapshot()))
+            .toList();
     copyable.forEach(this::planMove);
     if (moves.isEmpty()) {
       // A trim rewrites the whole run, and leaves files that a later round can copy.

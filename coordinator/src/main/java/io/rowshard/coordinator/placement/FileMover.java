@@ -191,7 +191,8 @@ public final class FileMover {
     boolean wasBackingUp = isBackingUp;
     isBackingUp =
         metadata.getServers().stream()
-            .anyMatch(each -> each.isResponsive() && each.contact.getHeartbeat().getUploadingBackup());
+            .anyMatch(
+                each -> each.isResponsive() && each.contact.getHeartbeat().getUploadingBackup());
     if (isBackingUp && !wasBackingUp) {
       discardPlan();
     }
@@ -260,7 +261,8 @@ public final class FileMover {
   }
 
   private void startPlanning(DiskUse disks) {
-    FileMovePlanner planner = new FileMovePlanner(disks, files.getTopology(), /* keepsSnapshots= */ isBackingUp);
+    FileMovePlanner planner =
+        new FileMovePlanner(disks, files.getTopology(), /* keepsSnapshots= */ isBackingUp);
     ManifestSnapshot manifests = metadata.snapshotManifests();
     IntSet snapshotTableIds = new IntOpenHashSet();
     metadata

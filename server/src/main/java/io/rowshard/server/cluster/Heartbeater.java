@@ -99,7 +99,11 @@ public final class Heartbeater {
    * measuredRanges}.
    */
   public void send(
-      List<Range> ranges, List<Range> measuredRanges, boolean isPurging, boolean isUploadingBackup, int serverCount) {
+      List<Range> ranges,
+      List<Range> measuredRanges,
+      boolean isPurging,
+      boolean isUploadingBackup,
+      int serverCount) {
     long nowNanos = loop.getMonotonicNanos();
     double rowCount = metrics.writeRows.count();
     SegmentService.DiskStatus disk = segments.getDiskStatus();
@@ -126,7 +130,8 @@ public final class Heartbeater {
             .addAllUnreadableRangeIds(rangeFailures.takeFailedReads(ranges))
             .setRepairBacklogRunCount(engine.getRepairBacklogRunCount())
             .setCompactionBacklogBytes(engine.getCompactionBacklogBytes())
-            .setPurging(isPurging).setUploadingBackup(isUploadingBackup)
+            .setPurging(isPurging)
+            .setUploadingBackup(isUploadingBackup)
             .putAllQuotaDemands(quotas.takeDemands())
             .setRowsPerSecond(
                 (float) ((rowCount - lastRowCount) * 1e9 / Math.max(1, nowNanos - lastSendNanos)));

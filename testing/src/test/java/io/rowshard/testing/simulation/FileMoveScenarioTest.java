@@ -1,11 +1,5 @@
 package io.rowshard.testing.simulation;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import io.rowshard.runtime.Address;
-import io.rowshard.protocol.proto.BackupLocation;
-import io.rowshard.backup.ClusterCalls;
-import io.rowshard.backup.BackupJob;
 import static io.rowshard.testing.history.SecretSearch.createSecret;
 import static io.rowshard.testing.simulation.OpenBugSteps.createKey;
 import static io.rowshard.testing.simulation.OpenBugSteps.createKeys;
@@ -16,19 +10,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.primitives.Bytes;
+import io.rowshard.backup.BackupJob;
+import io.rowshard.backup.ClusterCalls;
 import io.rowshard.client.Delete;
 import io.rowshard.client.Put;
 import io.rowshard.client.StartPosition;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
+import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.runtime.Address;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.storage.StorageConfig;
 import io.rowshard.testing.simulation.CommittedMetadata.Replica;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -38,6 +37,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Servers join a cluster whose table receives no more writes. */
 @ForEachSeed
@@ -146,7 +146,8 @@ class FileMoveScenarioTest {
             scenario.observerProcess,
             scenario.observerProcess.getNetwork(),
             List.of(Address.parse(getClientAddress(cluster.getServers().get(0)))));
-    BackupLocation location = BackupLocation.newBuilder().setDirectory(directory.toString()).build();
+    BackupLocation location =
+        BackupLocation.newBuilder().setDirectory(directory.toString()).build();
     simulation.await(
         new BackupJob(calls, location, "first", 1 << 20).start(4, MOVE_TIME, (done, total) -> {}));
     List<FileInfo> files = listLargeFiles();

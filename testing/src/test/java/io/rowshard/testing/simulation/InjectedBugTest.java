@@ -176,6 +176,9 @@ final class InjectedBugTest {
           new ScenarioTest(move, "runsThatASplitSharesAreNotDuplicated", "the stored bytes");
       case MOVE_NOT_SHARED_WITH_SNAPSHOTS ->
           new ScenarioTest(move, "snapshotsFollowTheMovesOfTheirRuns", "the stored bytes");
+      case MOVE_IGNORES_RACKS ->
+          new ScenarioTest(
+              move, "shardsFillLargerDisksInProportionAndKeepTheirRacks", "lie in the racks");
       case MOVE_BEFORE_FINALIZATION ->
           new ScenarioTest(move, "noFileMovesBeforeTheUpgradeIsFinalized", "the moves");
       case READ_OF_UNCOMMITTED_GROUP ->
@@ -351,7 +354,6 @@ final class InjectedBugTest {
       case REPAIRED_SHARD_NOT_LISTED -> Set.of(Kind.NO_RECOVERY, Kind.FALSE_HEALTH);
       case MOVED_FILE_NOT_PROTECTED, SNAPSHOT_ADOPTS_UNCOMMITTED_COPY ->
           Set.of(Kind.LIVE_FILE_DELETED, Kind.INVALID_METADATA);
-      case MOVE_IGNORES_RACKS -> Set.of(Kind.TOO_FEW_RACKS);
       case NO_FILE_ID_FLOOR, COORDINATOR_REPLY_BEFORE_COMMIT, SHARD_NOT_PROTECTED ->
           Set.of(Kind.LIVE_FILE_DELETED, Kind.INVALID_METADATA);
       default -> throw new IllegalArgumentException("bug=" + bug + " needs a case or a scenario");
@@ -382,7 +384,7 @@ final class InjectedBugTest {
       case MISSING_REPLICAS_NOT_REPORTED -> List.of(EMPTY_DISK);
       case WRONG_PARITY, SHARDS_NOT_REPAIRED, REPAIRED_SHARD_NOT_LISTED -> List.of(SHARD_LOSS);
       case SHARDS_IN_ONE_RACK, SHARD_NOT_PROTECTED -> List.of(SLOW_DISK);
-      case MOVED_FILE_NOT_PROTECTED, MOVE_IGNORES_RACKS -> List.of(SLOW_DISK);
+      case MOVED_FILE_NOT_PROTECTED -> List.of(SLOW_DISK);
       case SNAPSHOT_ADOPTS_UNCOMMITTED_COPY -> List.of(SLOW_METADATA, SERVER_KILL);
       case FILE_IN_ONE_RACK, MISPLACED_FILES_NOT_REPORTED -> List.of(RACK_PARTITION);
       case APPEND_AFTER_FINAL_RECORD -> List.of(CLEAN_STOP);
