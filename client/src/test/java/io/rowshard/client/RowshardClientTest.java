@@ -298,7 +298,8 @@ class RowshardClientTest {
         .bufferBytes(1 << 20)
         .deliveryTimeout(ofSeconds(100));
     try (RowshardClient client = RowshardClient.connect(config.build())) {
-      Future<?> blocked = threads.submit(() -> client.write(createPut("a", "x".repeat(2 << 20))));
+      Future<?> blocked =
+          threads.submit(() -> client.write(createPut("a", "x".repeat(2 << 20))).join());
       while (client.getMetrics().getBufferedBytes() == 0) {
         MILLISECONDS.sleep(1);
       }
