@@ -61,11 +61,55 @@ Stricter limits only spend the budget.
 | Evicted servers had their ranges back after 35 s, and were still starved | The quarantine ignored how much they had lost | It is up to three times as long |
 | A healed rack had a fifth of its share after 30 s | Warm processes grew as slowly as new ones | They take 32 ranges in a round |
 
+## What the second run on 300 machines showed
+
+**Nine running servers were evicted for a severe delay without a fault.** Their mean write latency in the last seconds was 70 to 330 ms, on hosts that withheld 35 to 80% of the CPU. Each eviction stalled
+its ranges for about a second, so it cost more than the delay. The signal is a tick's *longest* write, which a queue raises long before the server is too slow for a planned move.
+
+| Rule for a severe delay | Longest stall with 5% of a core, on real processes |
+|---|---|
+| Any delay above 300 ms for 0.7 s (before) | 1.8 s |
+| Any delay above 1 s for 0.7 s | 2.8 s |
+| As before, but counted only while a write takes 1 s, or a timer, sync or heartbeat 250 ms | 1.8 s; 2.0 s with 7% |
+| As before, and one such report at the end (chosen) | See [below](#slow-disks-and-lossy-links-on-real-processes) |
+
+Each figure is one run on a loaded machine. A planned move takes at least four such steps in a row, hence the 250 ms. The logs have the last reports of only two of the nine, and neither meets the new rule.
+
+**Two survivors of the rack's loss were evicted for slow moves,** 13 and 16 s after it. One was still reading logs for its 190 new ranges, and the balancer had asked it for moves meanwhile. Its status
+as a recovering server had ended 9 s after the *assignment*, and the timeout of moves ignored both that status and the cluster's usual delay. The status now lasts while its ranges keep opening, and
+the timeout follows both. Scaling with the usual delay alone did not suffice: `SlowServerTest.slowestSurvivorOfARackIsNotEvictedWhileItsRecoveryAdvances` still evicted the server.
+A third such eviction came 32 s after the loss, of a server whose host withheld 40%. It would probably still happen.
+
+## Overshoot
+
+The capacity fell by a third to a half each second, in proportion to the delay. But any overload fills the queues, so the delay does not tell how much load is too much. With the signal's lag of half a second,
+a server that was 3% overloaded lost 15% or more, and overloaded those that received it. Its capacity then returned within seconds of its quarantine, which started the next round.
+
+The loss now starts at 10%, which is the balancer's tolerance, and doubles every 0.8 s. The delay's ratio is no longer an input. Any loss is regained in the same 60 s, so a small one returns slowly.
+A smooth start from 0 also settled the fleet, but requested its first move 0.9 s later, which delayed the eviction of a server that releases nothing. We did not measure the fall and the return apart.
+In `SlowServerTest`, the fleet with 7% to spare now settles, and a server with a delay of 800 ms at 17 of its 20 ranges keeps 15 or 16.
+
+## Slow disks and lossy links on real processes
+
+`rowshard-check slow-server` applies the targets for a starved CPU to the other causes: eight servers, 8,000 rows/s, and a fault of 60 s. A preloaded library delays syncs. The kernel lacked `netem`, so
+a proxy holds chunks for 200 ms, which omits TCP's back-off. Each row is one run, at a load average of 30 to 110 on 32 cores.
+
+| Fault | Last second with a p99 above 150 ms | Longest stall, s |
+|---|---|---|
+| Syncs take 200 ms | 8th | 0.8 |
+| Syncs take 1 s | 2nd | 0.6 |
+| 5% of the packets are lost | 8th | 0.5 |
+| 20% are lost, first run | 4th, and **six more from the 54th** | 1.1 |
+| The same, after the change below | 3rd | 1.0 |
+
+In the failed run, other work on the machine made all healthy servers late at once. Logs then returned to the lossy server, because `Placement` ranked a listed slow server like one that had been late once.
+It now ranks lower. The second run had no such episode, so only `ReplicatedLogTest.prefersFollowersThatWereLateOnceToAListedSlowOne` shows that gain.
+
 ## Cascades
 
 - **A wrong guess:** with heartbeats on their own thread, a recovering server would need only 1.5 s of silence. In `SaturationScenarioTest`, one crash then led to eight evictions and a failed write. The 6 s stayed, but only for servers that recover much.
 - **Silence timeouts were first capped at 1.5 s.** After a restart of five saturated servers, three seeds lost 441, 410 and 249 writes. With timeouts that follow the gaps up to 6 s they lost 192, 12 and 0, and with eviction turned off 186, 0 and 107. Deriving the timeout from the usual delay gave 179, 8 and 265. Lengthening the stall timeout too gained nothing clear.
-- **A fleet without spare capacity gains nothing.** In `SlowServerTest`, 64 of 300 servers start overloaded by up to 5%, and the fleet has 7% to spare. Over 200 s a mean of 74 are overloaded, and 14% of the ranges move. Shedding overshoots by the delay of its signal, and ends only when a quarter of the servers is slow. It is bounded, but slightly worse than doing nothing.
+- **A fleet without spare capacity gains nothing.** In `SlowServerTest`, 64 of 300 servers start overloaded by up to 5%, and the fleet has 7% to spare. Over 200 s a mean of 74 are overloaded, and 14% of the ranges move. Shedding overshoots by the delay of its signal, and ends only when a quarter of the servers is slow. It was bounded, but slightly worse than doing nothing, until the [overshoot](#overshoot) was removed.
 
 ## The cost function
 
