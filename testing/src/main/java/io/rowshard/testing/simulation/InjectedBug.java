@@ -447,7 +447,7 @@ enum InjectedBug {
           replaceBody(
               "protocol.cluster.Replicas",
               "isSafeMove",
-              "return !$2.equals($1.getServerIdsList());");
+              "return new java.util.HashSet($2).size() == $2.size() && !$2.equals($1.getServerIdsList());");
       case MOVE_OF_RUN_THAT_A_SPLIT_SHARES ->
           replaceBody("coordinator.placement.MovableFiles$Candidate", "canCopy", "return true;");
       case MOVE_NOT_SHARED_WITH_SNAPSHOTS ->
