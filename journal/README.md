@@ -64,6 +64,7 @@ Add each new design entry or measurement to the index below.
 - [Compaction, caching and large rows](design/storage/compaction.md)
 - [Slow disks and repeated work](design/storage/disk-scheduling.md)
 - [Erasure coding of cold runs](design/storage/erasure-coding.md)
+- [Moves of files](design/storage/file-moves.md)
 - [Large rows](design/storage/large-rows.md)
 - [Coded runs have no redundancy while one rack of three is absent](design/storage/limit-absent-rack-redundancy.md)
 - [Memtable: hash index or ordered](design/storage/memtable.md)
