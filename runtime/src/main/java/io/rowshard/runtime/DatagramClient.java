@@ -155,10 +155,15 @@ public final class DatagramClient {
       failureCount = Math.min(failureCount + 1, MAX_FAILURE_COUNT);
     }
 
+    /** An isolated timeout is usually a short pause, so the next request need not avoid it. */
     private void handleTimeout() {
       state = State.SUSPENDED;
-      postponeProbe();
       repeatMessage();
+      if (failureCount == 0) {
+        sendProbe();
+      } else {
+        postponeProbe();
+      }
     }
 
     @Override

@@ -112,6 +112,14 @@ public final class DatagramServer {
     };
   }
 
+  /**
+   * Returns the delay that a frame of a stream permits. After a pause, thousands of clients repeat
+   * their requests, and those must not each wake the loop. Thread-safe.
+   */
+  public long getMaxStreamDelayNanos(ByteBuf frame) {
+    return maxDelayNanos.applyAsLong(FrameSequencer.unwrapRepeat(frame));
+  }
+
   /** Returns the time until which the socket need not be read. Call this on the relay's loop. */
   long getNextReadNanos() {
     long releaseNanos = deliveries.getReleaseNanos();

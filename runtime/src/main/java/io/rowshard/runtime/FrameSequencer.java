@@ -172,14 +172,27 @@ abstract class FrameSequencer implements Connection, Connection.Handler {
         && frame.getByte(frame.readerIndex() + LENGTH_BYTES) == KEEP_ALIVE_VERSION;
   }
 
+  private static boolean isControlFrame(ByteBuf frame) {
+    return frame.readableBytes() >= CONTROL_HEADER_BYTES
+        && frame.getShort(frame.readerIndex()) == CONTROL_TAG
+        && frame.getInt(frame.readerIndex() + Short.BYTES) == CONTROL_CALL_ID;
+  }
+
+  /** Returns a view of the frame that {@code frame} repeats, or otherwise {@code frame}. */
+  static ByteBuf unwrapRepeat(ByteBuf frame) {
+    int headerBytes = CONTROL_HEADER_BYTES + Long.BYTES;
+    return frame.readableBytes() >= headerBytes
+            && isControlFrame(frame)
+            && frame.getByte(frame.readerIndex() + CONTROL_HEADER_BYTES - 1) == REPEAT
+        ? frame.slice().skipBytes(headerBytes)
+        : frame;
+  }
+
   @Override
   public final void onFrame(ByteBuf frame) {
-    int start = frame.readerIndex();
     if (Connection.isKeepAlive(frame)) {
       requireNonNull(handler).onFrame(frame);
-    } else if (frame.readableBytes() < CONTROL_HEADER_BYTES
-        || frame.getShort(start) != CONTROL_TAG
-        || frame.getInt(start + Short.BYTES) != CONTROL_CALL_ID) {
+    } else if (!isControlFrame(frame)) {
       deliverFrame(frame);
     } else {
       int type = frame.skipBytes(CONTROL_HEADER_BYTES - 1).readUnsignedByte();

@@ -255,7 +255,10 @@ final class NettyNetwork implements Network {
     try {
       return server.extendListener(
           listenWithRelays(
-              address, maxFrameBytes, maxDelayNanos, stream -> server.accept(stream, acceptor)));
+              address,
+              maxFrameBytes,
+              server::getMaxStreamDelayNanos,
+              stream -> server.accept(stream, acceptor)));
     } catch (IOException e) {
       endpoint.close();
       throw e;

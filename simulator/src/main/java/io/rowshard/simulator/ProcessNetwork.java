@@ -111,7 +111,7 @@ final class ProcessNetwork implements Network {
                         process,
                         connection,
                         batcher.createSource(),
-                        maxDelayNanos,
+                        server::getMaxStreamDelayNanos,
                         stream -> server.accept(stream, acceptor)))));
   }
 

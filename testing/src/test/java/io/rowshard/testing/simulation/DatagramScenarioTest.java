@@ -167,6 +167,18 @@ class DatagramScenarioTest {
   }
 
   @Test
+  void isolatedLateResponseMovesNoLaterRequestToTheStream() {
+    sendRequests(3, 100);
+    responseDelay = Duration.ofMillis(200);
+    sendRequests(1, 100);
+    responseDelay = Duration.ofMillis(1);
+
+    sendRequests(5, 100);
+
+    assertThat(listener.getDatagramCounts()).isEqualTo(new Counts(7, 0, 1));
+  }
+
+  @Test
   void slowServerReceivesFewRequestsTwice() {
     responseDelay = Duration.ofMillis(300);
 
