@@ -27,7 +27,7 @@ record DelayLimits(
   private static final int EVICTION_STALL_MILLIS = 1000;
 
   /** A planned move takes at least this many round trips and syncs in a row. */
-  private static final int MOVE_STEP_COUNT = 4;
+  private static final int MOVE_STEP_COUNT = 6;
 
   private static final int RECOVERY_TO_QUARTILE_RATIO = 16;
   private static final int STALL_TO_QUARTILE_RATIO = 5;
