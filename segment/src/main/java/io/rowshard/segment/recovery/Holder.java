@@ -24,6 +24,7 @@ final class Holder {
   /** The failure of the last fence or, if there is a {@link #response}, of the read. */
   @Nullable IOException failure;
 
+  private boolean isCallRunning;
   private final FenceRequest fenceRequest;
   private final List<Runnable> listeners = new ArrayList<>();
 
@@ -38,7 +39,12 @@ final class Holder {
             .build();
   }
 
+  /** Has no effect if a fence is running or has succeeded. */
   void sendFence(Peers peers) {
+    if (isCallRunning || response != null) {
+      return;
+    }
+    isCallRunning = true;
     peers.call(
         getServerId(),
         Traffic.INTERACTIVE,
@@ -47,11 +53,11 @@ final class Holder {
         fenced -> {
           response = fenced;
           failure = null;
-          notifyListeners();
+          finishCall();
         },
         cause -> {
           failure = cause;
-          notifyListeners();
+          finishCall();
         });
   }
 
@@ -60,7 +66,8 @@ final class Holder {
     listeners.add(listener);
   }
 
-  private void notifyListeners() {
+  private void finishCall() {
+ isCallRunning = false;
     List.copyOf(listeners).forEach(Runnable::run);
   }
 

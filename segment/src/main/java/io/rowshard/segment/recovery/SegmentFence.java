@@ -56,7 +56,7 @@ final class SegmentFence {
   }
 
   CompletableFuture<FencedSegment> start() {
-    advanceFence(); // A sealed segment that is not read needs no call.
+    advanceFence(); // Earlier responses may suffice, and a sealed segment that is not read needs none.
     if (result.isDone()) {
       return result;
     }
