@@ -67,7 +67,7 @@ final class Holder {
   }
 
   private void finishCall() {
- isCallRunning = false;
+    isCallRunning = false;
     List.copyOf(listeners).forEach(Runnable::run);
   }
 

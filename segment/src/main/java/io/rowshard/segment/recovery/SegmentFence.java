@@ -56,7 +56,8 @@ final class SegmentFence {
   }
 
   CompletableFuture<FencedSegment> start() {
-    advanceFence(); // Earlier responses may suffice, and a sealed segment that is not read needs none.
+    advanceFence(); // Earlier responses may suffice, and a sealed segment that is not read needs
+                    // none.
     if (result.isDone()) {
       return result;
     }

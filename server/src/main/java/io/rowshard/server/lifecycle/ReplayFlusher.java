@@ -11,12 +11,20 @@ import java.util.Map;
  * Bounds the time for which an open range depends on a closed log, whose segments are never
  * repaired. The flushes start after {@code delayNanos}, which leaves the first seconds to the
  * recoveries and the clients' backlog, and spread over twice that time.
+ *
+ * <p>Clients buffer their writes during a recovery, and the server needs about as long again to
+ * save them. The flushes that no limit requires pause for that time too, up to {@code delayNanos}.
  */
 final class ReplayFlusher {
   private final EventLoop loop;
   private final Flusher flusher;
   private final long delayNanos;
   private final Map<Range, Long> dueNanosByRange = new LinkedHashMap<>();
+
+  /** {@link Long#MAX_VALUE} unless a range was replaying at the last poll. */
+  private long replayStartNanos = Long.MAX_VALUE;
+
+  private long pauseEndNanos;
 
   ReplayFlusher(EventLoop loop, Flusher flusher, long delayNanos) {
     this.loop = loop;
@@ -30,6 +38,17 @@ final class ReplayFlusher {
       long jitterNanos = loop.getRandom().nextLong(2 * delayNanos);
       dueNanosByRange.put(range, loop.getMonotonicNanos() + delayNanos + jitterNanos);
     }
+  }
+
+  /** Call it periodically, with whether any range of this server is making progress in a replay. */
+  void updatePause(boolean isReplaying) {
+    long nowNanos = loop.getMonotonicNanos();
+    replayStartNanos = isReplaying ? Math.min(replayStartNanos, nowNanos) : Long.MAX_VALUE;
+    if (isReplaying) {
+      pauseEndNanos =
+          Math.max(pauseEndNanos, nowNanos + Math.min(delayNanos, nowNanos - replayStartNanos));
+    }
+    flusher.setReplaying(nowNanos <= pauseEndNanos);
   }
 
   /** Removes a dropped range. */

@@ -26,7 +26,9 @@ final class LingeredFailoverScenarioTest {
   private static final int CLIENT_COUNT = 100;
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(20).dividedBy(CLIENT_COUNT);
 
-  /** The longest gap between a client's replies, or its timer for a late one, and six round trips. */
+  /**
+   * The longest gap between a client's replies, or its timer for a late one, and six round trips.
+   */
   private static final Duration MAX_DELAY = Duration.ofMillis(250);
 
   private final Scenario scenario;
@@ -63,7 +65,9 @@ final class LingeredFailoverScenarioTest {
     writes.forEach(simulation::await);
 
     assertThat(evictionNanos).isPositive();
-    assertThat(Duration.ofNanos(lastOverdueNanos - evictionNanos)).isPositive().isLessThan(MAX_DELAY);
+    assertThat(Duration.ofNanos(lastOverdueNanos - evictionNanos))
+        .isPositive()
+        .isLessThan(MAX_DELAY);
   }
 
   private void runLoad(Duration duration) {
