@@ -42,8 +42,8 @@ final class FleetLoad {
   private static final int RANGES_PER_SERVER = 200;
   private static final int MANIFESTS_PER_SECOND = 6;
   private static final int REPORT_SECONDS = 5;
+  private static final int THREAD_COUNT = 8;
 
-  /** One for each server, so that no server's heartbeats wait for the work of another. */
   private final List<NettyRuntime> runtimes;
 
   private final List<ModelServer> servers = new ArrayList<>();
@@ -51,14 +51,16 @@ final class FleetLoad {
   private final List<MatureRuns> runs = new ArrayList<>();
   private final Queue<Long> commitLatenciesNanos = new ConcurrentLinkedQueue<>();
   private final List<Address> coordinators;
+  private final int serverCount;
   private final CoordinatorCaller operator;
 
   private FleetLoad(List<Address> coordinators, int serverCount) {
     this.runtimes =
         Stream.generate(() -> NettyRuntime.create("fleet", NettyRuntime::halt))
-            .limit(serverCount)
+            .limit(THREAD_COUNT)
             .toList();
     this.coordinators = coordinators;
+    this.serverCount = serverCount;
     this.operator =
         new CoordinatorCaller(getLoop(0), runtimes.get(0).createNetwork(), coordinators);
   }
@@ -74,7 +76,6 @@ final class FleetLoad {
   }
 
   private void run(int firstPort, int steadySeconds, boolean hasStreams) throws Exception {
-    int serverCount = runtimes.size();
     for (int index = 0; index < serverCount; index++) {
       startServer(index, new Address("127.0.0.1", firstPort + index));
     }
@@ -90,7 +91,7 @@ final class FleetLoad {
       if (hasStreams) {
         getLoop(index).execute(runs.get(index)::fillChanges);
       }
-      Thread.sleep(80);
+      Thread.sleep(60);
     }
     Thread.sleep(SECONDS.toMillis(REPORT_SECONDS));
     for (int index = 0; index < serverCount; index++) {
@@ -109,11 +110,11 @@ final class FleetLoad {
   }
 
   private EventLoop getLoop(int serverIndex) {
-    return runtimes.get(serverIndex).getEventLoop();
+    return runtimes.get(serverIndex % THREAD_COUNT).getEventLoop();
   }
 
   private void startServer(int index, Address address) throws IOException {
-    NettyRuntime runtime = runtimes.get(index);
+    NettyRuntime runtime = runtimes.get(index % THREAD_COUNT);
     ModelServer server =
         runtime.call(
             () -> new ModelServer(getLoop(index), runtime.createNetwork(), address, coordinators));
@@ -121,7 +122,7 @@ final class FleetLoad {
     server.loadModel = range -> RangeLoad.newBuilder().setRowsPerSecond(33).setStoredBytes(1 << 30);
     // As in HeartbeatSender: four times a second, and up to three times as often in a small fleet.
     server.heartbeatIntervalNanos =
-        MILLISECONDS.toNanos(250) / Ints.constrainToRange(625 / runtimes.size(), 1, 3);
+        MILLISECONDS.toNanos(250) / Ints.constrainToRange(625 / serverCount, 1, 3);
     server.peerMapVersions = peer -> serversByAddress.get(peer).getMapVersion();
     serversByAddress.put(server.getAddress(), server);
     servers.add(server);

@@ -1,5 +1,7 @@
 package io.rowshard.coordinator.metadata;
 
+import io.rowshard.protocol.cluster.ManifestDiff;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import com.google.common.collect.Lists;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
@@ -39,6 +41,10 @@ public final class FileReferences {
   private final ReferenceCounts pins = new ReferenceCounts();
   private final Int2IntOpenHashMap replicaCountsByServer = new Int2IntOpenHashMap();
   private final Int2LongOpenHashMap storedBytesByServer = new Int2LongOpenHashMap();
+
+  /** A standby keeps these current, so a new term decodes no list of files. */
+  private final Long2IntOpenHashMap runCountsByRangeId = new Long2IntOpenHashMap();
+
   private final MisplacedFiles misplacedFiles = new MisplacedFiles();
   private @Nullable Listener listener;
   private List<ReplicaId> unreferencedReplicas = new ArrayList<>();
@@ -63,13 +69,22 @@ public final class FileReferences {
     misplacedFiles.replaceManifest(oldManifest, newManifest);
   }
 
-  void replaceManifest(RangeManifest oldManifest, RangeManifest newManifest) {
-    for (FileInfo file : Manifests.subtractReplicatedFiles(newManifest, oldManifest)) {
+  void replaceManifest(long rangeId, RangeManifest oldManifest, RangeManifest newManifest) {
+    replaceManifest(rangeId, oldManifest, newManifest, ManifestDiff.compare(oldManifest, newManifest));
+  }
+
+  void replaceManifest(long rangeId, RangeManifest oldManifest, RangeManifest newManifest, ManifestDiff diff) {
+    if (diff.runCount() == 0) {
+      runCountsByRangeId.remove(rangeId);
+    } else {
+      runCountsByRangeId.put(rangeId, diff.runCount());
+    }
+    for (FileInfo file : diff.addedFiles()) {
       if (addFile(file)) {
         misplacedFiles.addRun(file);
       }
     }
-    for (FileInfo file : Manifests.subtractReplicatedFiles(oldManifest, newManifest)) {
+    for (FileInfo file : diff.removedFiles()) {
       if (removeFile(file)) {
         misplacedFiles.removeRun(file);
       }
@@ -189,6 +204,10 @@ public final class FileReferences {
   /** Returns the size of the replicas and shards that a server must hold, without log segments. */
   public long getStoredBytes(int serverId) {
     return storedBytesByServer.get(serverId);
+  }
+
+  int getRunCount(long rangeId) {
+    return runCountsByRangeId.get(rangeId);
   }
 
   /** Returns the length of all runs. One that several ranges share counts once. */

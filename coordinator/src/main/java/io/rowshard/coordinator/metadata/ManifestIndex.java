@@ -62,9 +62,10 @@ final class ManifestIndex {
 
   private void replaceRecord(String key, ByteString oldValue, ByteString newValue) {
     if (key.startsWith(MetadataKeys.RANGE)) {
-      files.replaceManifest(
-          MetadataCodec.decode(RangeRecord.parser(), oldValue).getManifest(),
-          MetadataCodec.decode(RangeRecord.parser(), newValue).getManifest());
+      RangeRecord oldRecord = MetadataCodec.decode(RangeRecord.parser(), oldValue);
+      RangeRecord newRecord = MetadataCodec.decode(RangeRecord.parser(), newValue);
+      long rangeId = (newValue.isEmpty() ? oldRecord : newRecord).getRangeId();
+      files.replaceManifest(rangeId, oldRecord.getManifest(), newRecord.getManifest());
     } else if (key.startsWith(MetadataKeys.LOG)) {
       files.replaceManifest(
           MetadataCodec.decode(LogInfo.parser(), oldValue).getManifest(),

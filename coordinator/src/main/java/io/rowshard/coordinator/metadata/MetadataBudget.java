@@ -58,8 +58,8 @@ public final class MetadataBudget {
     encodedBytes += (long) sign * recordBytes;
   }
 
-  void countRange(RangeRecord record, boolean isInSnapshot, int sign) {
-    serverBudget.countRange(record, isInSnapshot, sign);
+  void countRange(RangeRecord record, int runCount, boolean isInSnapshot, int sign) {
+    serverBudget.countRange(record, runCount, isInSnapshot, sign);
     int manifestSize = record.getManifest().getSerializedSize();
     countRecord(record.getSerializedSize() - manifestSize, sign);
     rangeCount += sign;

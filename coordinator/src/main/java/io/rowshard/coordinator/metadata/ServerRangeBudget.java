@@ -64,11 +64,10 @@ public final class ServerRangeBudget {
   }
 
   /** Adds a range, or with a {@code sign} of -1 removes it. */
-  void countRange(RangeRecord record, boolean isInSnapshot, int sign) {
+  void countRange(RangeRecord record, int runCount, boolean isInSnapshot, int sign) {
     if (isInSnapshot) {
       usedBytes += sign * RangeHeap.estimateSnapshotRangeBytes(record);
     } else {
-      int runCount = Manifests.countRuns(record.getManifest());
       usedBytes += sign * RangeHeap.estimateTableRangeBytes(record, runCount);
       openRunBytes += sign * (runCount * RangeHeap.BYTES_PER_RUN);
       tableRangeCount += sign;

@@ -149,7 +149,7 @@ final class BackupCommands {
       return;
     }
     List<FileInfo> files =
-        ManifestValidator.listNewFiles(RangeRecord.getDefaultInstance(), range.getManifest());
+        ManifestValidator.listAllFiles(range.getManifest());
     try {
       new ManifestValidator(metadata).validateManifest(range.getManifest(), files);
     } catch (RpcException e) {

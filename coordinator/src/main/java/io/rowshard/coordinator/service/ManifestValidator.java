@@ -1,5 +1,9 @@
 package io.rowshard.coordinator.service;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.rowshard.coordinator.metadata.ManifestChange;
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.protocol.cluster.ManifestDiff;
 import static com.google.common.base.Throwables.getRootCause;
 import static java.util.Objects.requireNonNull;
 
@@ -36,18 +40,31 @@ final class ManifestValidator {
     this.metadata = metadata;
   }
 
-  /** Omits the runs that the range already has, which an earlier commit has validated. */
-  static List<FileInfo> listNewFiles(RangeRecord range, RangeManifest manifest)
-      throws RpcException {
+  /** Validates the files that {@code range} lacks. An earlier commit has validated the others. */
+  @CanIgnoreReturnValue
+  ManifestChange validateChange(Range range, RangeManifest manifest) throws RpcException {
     try {
-      Manifests.validateEncoding(manifest);
-      var unused = ChangeFile.listEntries(manifest.getChanges());
+      ManifestChange change = new ManifestChange(range, manifest);
+      validateManifest(manifest, listNewFiles(manifest, change.diff));
+      return change;
     } catch (UncheckedIOException e) {
-      throw createViolation(
-          "the manifest of range %d is malformed: %s", range.getRangeId(), getRootCause(e));
+      throw createViolation("the manifest of range %d is malformed: %s", range.id, getRootCause(e));
     }
-    List<FileInfo> files =
-        new ArrayList<>(Manifests.subtractReplicatedFiles(manifest, range.getManifest()));
+  }
+
+  /** Returns the files of a manifest that replaces none. */
+  static List<FileInfo> listAllFiles(RangeManifest manifest) throws RpcException {
+    try {
+      return listNewFiles(manifest, ManifestDiff.compare(RangeManifest.getDefaultInstance(), manifest));
+    } catch (UncheckedIOException e) {
+      throw createViolation("the manifest of a new range is malformed: %s", getRootCause(e));
+    }
+  }
+
+  private static List<FileInfo> listNewFiles(RangeManifest manifest, ManifestDiff diff) {
+    Manifests.validateSummaries(manifest, diff.runCount());
+    var unused = ChangeFile.listEntries(manifest.getChanges());
+    List<FileInfo> files = new ArrayList<>(diff.addedFiles());
     files.addAll(manifest.getPinnedFilesList());
     return files;
   }

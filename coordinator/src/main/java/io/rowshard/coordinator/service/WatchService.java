@@ -1,5 +1,7 @@
 package io.rowshard.coordinator.service;
 
+import io.rowshard.runtime.StepTimer;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.UnknownFieldSet;
@@ -24,6 +26,12 @@ import java.util.Set;
 public final class WatchService {
   private static final int MAX_WAIT_MILLIS = 60_000;
 
+  /**
+   * Moves and splits reach the servers that they do not concern at most once in this time for each
+   * server, so that all servers together get at most 4,000 such responses a second.
+   */
+  private static final long BROADCAST_NANOS_PER_SERVER = MICROSECONDS.toNanos(250);
+
   private record Watch(
       WatchRequest request, Responder<WatchResponse> responder, long deadlineNanos) {}
 
@@ -37,7 +45,12 @@ public final class WatchService {
   /** Logs whose watch waits for a transfer of the map to end. */
   private final ObjectLinkedOpenHashSet<Log> queuedLogs = new ObjectLinkedOpenHashSet<>();
 
+  private final StepTimer broadcastTimer;
+
+  /** The map version that every server gets without waiting for a further broadcast. */
   private long notifiedMapVersion;
+
+  private long nextBroadcastNanos = Long.MIN_VALUE;
 
   public WatchService(
       EventLoop loop, CoordinatorConfig config, Metadata metadata, GroupCommitter committer) {
@@ -47,6 +60,7 @@ public final class WatchService {
     this.committer = committer;
     this.pages = new MapPages(metadata.getMap(), config.heapBytes());
     this.distributor = new MapDistributor(loop, config, metadata);
+    this.broadcastTimer = new StepTimer(loop, this::broadcastMap);
     this.notifiedMapVersion = metadata.getMap().getVersion();
   }
 
@@ -82,8 +96,17 @@ public final class WatchService {
     Set<Log> changedLogs = metadata.takeChangedLogs();
     // New owners first, since a failover waits for them.
     changedLogs.forEach(this::evaluateWatch);
+    if (metadata.getUrgentMapVersion() > notifiedMapVersion || loop.getMonotonicNanos() >= nextBroadcastNanos) {
+      broadcastMap();
+    } else if (notifiedMapVersion != metadata.getMap().getVersion()) {
+      broadcastTimer.runBy(nextBroadcastNanos);
+    }
+  }
+
+  private void broadcastMap() {
     if (notifiedMapVersion != metadata.getMap().getVersion()) {
       notifiedMapVersion = metadata.getMap().getVersion();
+      nextBroadcastNanos = loop.getMonotonicNanos() + BROADCAST_NANOS_PER_SERVER * metadata.getLiveServerCount();
       List.copyOf(watches.keySet()).forEach(this::evaluateWatch);
     }
   }
@@ -129,6 +152,15 @@ public final class WatchService {
   private boolean tryRespond(Log log, Watch watch) {
     WatchRequest request = watch.request();
     boolean expired = loop.getMonotonicNanos() >= watch.deadlineNanos();
+    long tag = AssignmentLists.computeTag(metadata, log);
+    if (!expired
+        && request.getMapVersion() >= notifiedMapVersion
+        && request.getMapVersion() <= metadata.getMap().getVersion()
+        && !request.getPendingMap()
+        && tag == request.getAssignmentTag()
+        && hasTickTerms(request)) {
+      return true;
+    }
     MapPages.Page page = pages.getPage(request.getMapVersion());
     WatchResponse.Builder response = WatchResponse.newBuilder();
     boolean isMapCurrent = request.getMapVersion() == metadata.getMap().getVersion();
@@ -144,13 +176,8 @@ public final class WatchService {
         response.setMapSource(transfer.peer().server.info.getPeerAddress());
       }
     }
-    if (page.complete()) {
-      long tag = AssignmentLists.computeTag(metadata, log);
-      if (tag != request.getAssignmentTag()) {
-        response.setAssignments(AssignmentLists.buildList(metadata, log, tag));
-      } else if (isMapCurrent && !expired && !request.getPendingMap() && hasTickTerms(request)) {
-        return true;
-      }
+    if (page.complete() && tag != request.getAssignmentTag()) {
+      response.setAssignments(AssignmentLists.buildList(metadata, log, tag));
     }
     watches.remove(log);
     sendResponse(watch, response, page);

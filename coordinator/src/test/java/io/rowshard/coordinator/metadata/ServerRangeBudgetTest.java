@@ -59,7 +59,7 @@ final class ServerRangeBudgetTest {
     budget.setServers(servers);
 
     assertFreeBytes(2000);
-    budget.countRange(createRange(100), /* isInSnapshot= */ false, 1);
+    countRange(createRange(100), /* isInSnapshot= */ false, 1);
     assertThat(budget.getPressure()).isEqualTo(MetadataPressure.NO_PRESSURE);
   }
 
@@ -69,9 +69,9 @@ final class ServerRangeBudgetTest {
     List<MetadataPressure> pressures = new ArrayList<>();
 
     for (int runCount : List.of(budget.getRunBudget(), 1000, 3000)) {
-      budget.countRange(createRange(runCount), /* isInSnapshot= */ false, 1);
+      countRange(createRange(runCount), /* isInSnapshot= */ false, 1);
       pressures.add(budget.getPressure());
-      budget.countRange(createRange(runCount), /* isInSnapshot= */ false, -1);
+      countRange(createRange(runCount), /* isInSnapshot= */ false, -1);
     }
 
     assertThat(pressures)
@@ -85,7 +85,7 @@ final class ServerRangeBudgetTest {
     budget.setServers(createServers(3, 3, 1));
     int runBudget = budget.getRunBudget();
 
-    budget.countRange(createRange(1000), /* isInSnapshot= */ true, 1);
+    countRange(createRange(1000), /* isInSnapshot= */ true, 1);
 
     assertThat(runBudget - budget.getRunBudget()).isBetween(10, 50);
   }
@@ -100,7 +100,7 @@ final class ServerRangeBudgetTest {
     RangeRecord range = createRange(runCount);
 
     for (int index = 0; index < rangeCount; index++) {
-      budget.countRange(range, /* isInSnapshot= */ false, 1);
+      countRange(range, /* isInSnapshot= */ false, 1);
     }
 
     assertThat(budget.getPressure()).isEqualTo(MetadataPressure.NO_PRESSURE);
@@ -118,9 +118,9 @@ final class ServerRangeBudgetTest {
 
     assertFreeBytes(6 * SERVER_BYTES);
     assertThat(budget.getRunBudget()).isEqualTo(runBudget);
-    budget.countRange(createRange(1100), /* isInSnapshot= */ false, 1);
+    countRange(createRange(1100), /* isInSnapshot= */ false, 1);
     assertThat(budget.getPressure()).isEqualTo(MetadataPressure.NO_PRESSURE);
-    budget.countRange(createRange(1100), /* isInSnapshot= */ false, 1);
+    countRange(createRange(1100), /* isInSnapshot= */ false, 1);
     assertThat(budget.getPressure()).isEqualTo(MetadataPressure.NO_WRITES);
   }
 
@@ -132,15 +132,15 @@ final class ServerRangeBudgetTest {
             .toList());
     int rangeCount = 0;
     for (; budget.getPressure() == MetadataPressure.NO_PRESSURE; rangeCount++) {
-      budget.countRange(createRange(0), /* isInSnapshot= */ false, 1);
+      countRange(createRange(0), /* isInSnapshot= */ false, 1);
     }
     assertThatThrownBy(() -> budget.checkCapacity(1, RangeHeap.BYTES_PER_TABLE_RANGE))
         .hasMessageContaining("'memory' on all servers");
     assertThat(budget.isOvercommitted()).isFalse();
 
     for (int index = 0; index < rangeCount; index++) {
-      budget.countRange(createRange(0), /* isInSnapshot= */ false, -1);
-      budget.countRange(createRange(1), /* isInSnapshot= */ false, 1);
+      countRange(createRange(0), /* isInSnapshot= */ false, -1);
+      countRange(createRange(1), /* isInSnapshot= */ false, 1);
     }
 
     assertThat(budget.getPressure()).isEqualTo(MetadataPressure.NO_SPLITS);
@@ -158,7 +158,7 @@ final class ServerRangeBudgetTest {
         .setExpiredFloorMillis(-1)
         .setPurgedVersion(-1);
 
-    budget.countRange(range.build(), /* isInSnapshot= */ false, 1);
+    countRange(range.build(), /* isInSnapshot= */ false, 1);
 
     assertFreeBytes(2 * SERVER_BYTES - RangeHeap.BYTES_PER_TABLE_RANGE - RangeHeap.BYTES_PER_RUN);
   }
@@ -193,5 +193,9 @@ final class ServerRangeBudgetTest {
               .build());
     }
     return servers;
+  }
+
+  private void countRange(RangeRecord record, boolean isInSnapshot, int sign) {
+    budget.countRange(record, Manifests.countRuns(record.getManifest()), isInSnapshot, sign);
   }
 }

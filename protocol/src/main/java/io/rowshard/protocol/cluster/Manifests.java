@@ -151,30 +151,22 @@ public final class Manifests {
     return concatenateFiles(listRunFiles(manifest), ChangeFile.listFiles(manifest.getChanges()));
   }
 
-  /** As {@link #subtractRunFiles}, for {@link #listReplicatedFiles}. */
-  public static List<FileInfo> subtractReplicatedFiles(
-      RangeManifest manifest, RangeManifest other) {
-    return concatenateFiles(
-        subtractRunFiles(manifest, other),
-        ChangeFile.subtractFiles(manifest.getChanges(), other.getChanges()));
-  }
-
-  private static List<FileInfo> concatenateFiles(List<FileInfo> first, List<FileInfo> second) {
+  static List<FileInfo> concatenateFiles(List<FileInfo> first, List<FileInfo> second) {
     return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
   }
 
-  /** Throws the exception that {@link #listRuns} would throw. */
-  public static void validateEncoding(RangeManifest manifest) {
+  /** Throws the exception that {@link #listRuns} would throw for a valid list of files. */
+  public static void validateSummaries(RangeManifest manifest, int runCount) {
     if (!manifest.getPackedFiles().isEmpty()) {
       try {
-        decodeSummaryColumns(manifest, listRunFileIds(manifest).size());
+        decodeSummaryColumns(manifest, runCount);
       } catch (IOException e) {
         throw createFailure(e);
       }
     }
   }
 
-  private static LongList listRunFileIds(RangeManifest manifest) {
+  static LongList listRunFileIds(RangeManifest manifest) {
     LongList fileIds = new LongArrayList();
     listRunFiles(
         manifest,
