@@ -1,9 +1,7 @@
 package io.rowshard.coordinator.metadata;
 
-import io.rowshard.protocol.cluster.ManifestDiff;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import com.google.common.collect.Lists;
-import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.ManifestDiff;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.FileInfo;
@@ -14,6 +12,7 @@ import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -70,10 +69,12 @@ public final class FileReferences {
   }
 
   void replaceManifest(long rangeId, RangeManifest oldManifest, RangeManifest newManifest) {
-    replaceManifest(rangeId, oldManifest, newManifest, ManifestDiff.compare(oldManifest, newManifest));
+    replaceManifest(
+        rangeId, oldManifest, newManifest, ManifestDiff.compare(oldManifest, newManifest));
   }
 
-  void replaceManifest(long rangeId, RangeManifest oldManifest, RangeManifest newManifest, ManifestDiff diff) {
+  void replaceManifest(
+      long rangeId, RangeManifest oldManifest, RangeManifest newManifest, ManifestDiff diff) {
     if (diff.runCount() == 0) {
       runCountsByRangeId.remove(rangeId);
     } else {

@@ -3,7 +3,6 @@ package io.rowshard.coordinator.metadata;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.RangeHeap;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeRecord;

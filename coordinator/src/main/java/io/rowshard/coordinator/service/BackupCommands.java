@@ -148,8 +148,7 @@ final class BackupCommands {
     if (startKeys.contains(range.getStartKey())) {
       return;
     }
-    List<FileInfo> files =
-        ManifestValidator.listAllFiles(range.getManifest());
+    List<FileInfo> files = ManifestValidator.listAllFiles(range.getManifest());
     try {
       new ManifestValidator(metadata).validateManifest(range.getManifest(), files);
     } catch (RpcException e) {

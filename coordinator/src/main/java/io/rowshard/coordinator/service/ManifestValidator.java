@@ -1,25 +1,24 @@
 package io.rowshard.coordinator.service;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.rowshard.coordinator.metadata.ManifestChange;
-import io.rowshard.coordinator.metadata.Range;
-import io.rowshard.protocol.cluster.ManifestDiff;
 import static com.google.common.base.Throwables.getRootCause;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.protobuf.MessageLite;
+import io.rowshard.coordinator.metadata.ManifestChange;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
+import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.ChangeFile;
 import io.rowshard.protocol.cluster.FileIds;
+import io.rowshard.protocol.cluster.ManifestDiff;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeManifest;
-import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.RpcException;
@@ -55,7 +54,8 @@ final class ManifestValidator {
   /** Returns the files of a manifest that replaces none. */
   static List<FileInfo> listAllFiles(RangeManifest manifest) throws RpcException {
     try {
-      return listNewFiles(manifest, ManifestDiff.compare(RangeManifest.getDefaultInstance(), manifest));
+      return listNewFiles(
+          manifest, ManifestDiff.compare(RangeManifest.getDefaultInstance(), manifest));
     } catch (UncheckedIOException e) {
       throw createViolation("the manifest of a new range is malformed: %s", getRootCause(e));
     }

@@ -1,6 +1,5 @@
 package io.rowshard.coordinator.service;
 
-import io.rowshard.runtime.StepTimer;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -15,6 +14,7 @@ import io.rowshard.protocol.proto.WatchResponse;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.StepTimer;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,7 +96,8 @@ public final class WatchService {
     Set<Log> changedLogs = metadata.takeChangedLogs();
     // New owners first, since a failover waits for them.
     changedLogs.forEach(this::evaluateWatch);
-    if (metadata.getUrgentMapVersion() > notifiedMapVersion || loop.getMonotonicNanos() >= nextBroadcastNanos) {
+    if (metadata.getUrgentMapVersion() > notifiedMapVersion
+        || loop.getMonotonicNanos() >= nextBroadcastNanos) {
       broadcastMap();
     } else if (notifiedMapVersion != metadata.getMap().getVersion()) {
       broadcastTimer.runBy(nextBroadcastNanos);
@@ -106,7 +107,8 @@ public final class WatchService {
   private void broadcastMap() {
     if (notifiedMapVersion != metadata.getMap().getVersion()) {
       notifiedMapVersion = metadata.getMap().getVersion();
-      nextBroadcastNanos = loop.getMonotonicNanos() + BROADCAST_NANOS_PER_SERVER * metadata.getLiveServerCount();
+      nextBroadcastNanos =
+          loop.getMonotonicNanos() + BROADCAST_NANOS_PER_SERVER * metadata.getLiveServerCount();
       List.copyOf(watches.keySet()).forEach(this::evaluateWatch);
     }
   }

@@ -1,10 +1,10 @@
 package io.rowshard.protocol.cluster;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
-import com.google.common.collect.HashMultiset;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.rowshard.protocol.proto.FileInfo;
@@ -59,15 +59,21 @@ class ManifestsTest {
       List<RunInfo> runs = createRuns(1 + random.nextInt(8));
       Set<Long> fileIds = new HashSet<>();
       runs.removeIf(run -> !fileIds.add(run.getFile().getFileId()));
-      RangeManifest oldManifest = createManifest(random.ints(random.nextInt(8), 0, runs.size()).mapToObj(runs::get).toList());
-      RangeManifest newManifest = createManifest(random.ints(random.nextInt(8), 0, runs.size()).mapToObj(runs::get).toList());
+      RangeManifest oldManifest =
+          createManifest(
+              random.ints(random.nextInt(8), 0, runs.size()).mapToObj(runs::get).toList());
+      RangeManifest newManifest =
+          createManifest(
+              random.ints(random.nextInt(8), 0, runs.size()).mapToObj(runs::get).toList());
       Multiset<FileInfo> oldFiles = HashMultiset.create(Manifests.listRunFiles(oldManifest));
       Multiset<FileInfo> newFiles = HashMultiset.create(Manifests.listRunFiles(newManifest));
 
       ManifestDiff diff = ManifestDiff.compare(oldManifest, newManifest);
 
-      assertThat(diff.addedFiles()).containsExactlyInAnyOrderElementsOf(Multisets.difference(newFiles, oldFiles));
-      assertThat(diff.removedFiles()).containsExactlyInAnyOrderElementsOf(Multisets.difference(oldFiles, newFiles));
+      assertThat(diff.addedFiles())
+          .containsExactlyInAnyOrderElementsOf(Multisets.difference(newFiles, oldFiles));
+      assertThat(diff.removedFiles())
+          .containsExactlyInAnyOrderElementsOf(Multisets.difference(oldFiles, newFiles));
       assertThat(diff.runCount()).isEqualTo(newFiles.size());
     }
   }
@@ -89,7 +95,9 @@ class ManifestsTest {
               ? builder.setPackedFiles(changeByte(builder.getPackedFiles())).build()
               : builder.setPackedSummaries(changeByte(builder.getPackedSummaries())).build();
       try {
-        Manifests.validateSummaries(manifest, ManifestDiff.compare(RangeManifest.getDefaultInstance(), manifest).runCount());
+        Manifests.validateSummaries(
+            manifest,
+            ManifestDiff.compare(RangeManifest.getDefaultInstance(), manifest).runCount());
       } catch (UncheckedIOException expected) {
         refusedCount++;
         continue;
