@@ -3,6 +3,7 @@ package io.rowshard.client;
 import static io.rowshard.client.ClientSimulation.encode;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rowshard.client.internal.ClientCore;
 import java.time.Duration;
@@ -55,6 +56,66 @@ class FirstMapTest {
     assertThat(measureFirstRead()).isLessThan(ofMillis(50));
   }
 
+  @Test
+  void bootstrapServerThatStopsAfterTheServerListIsNotNeeded() {
+    createLargeTable();
+    test.cluster.moveRange("t", "a", test.getServer(5).id);
+    IntStream.range(1, 3).forEach(index -> test.getProcess(index).pause());
+
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      CompletableFuture<?> read = startReadUntilServerList();
+      test.simulation.runFor(Duration.ofNanos(100_000)); // The response leaves.
+      test.getProcess(0).pause();
+
+      assertThat(test.measureWait(read)).isLessThan(Duration.ofSeconds(10));
+      assertThat(read).isCompleted();
+      test.getProcess(0).resume();
+      test.simulation.runFor(ofMillis(10));
+    }
+  }
+
+  @Test
+  void tableThatIsDroppedAfterTheServerListIsNotFound() {
+    createLargeTable();
+
+    CompletableFuture<?> read = startReadUntilServerList();
+    test.cluster.dropTable("t");
+
+    assertThat(awaitErrorCode(read)).isEqualTo(ErrorCode.TABLE_NOT_FOUND);
+  }
+
+  @Test
+  void tableThatIsCreatedAgainAfterTheServerListIsRead() {
+    createLargeTable();
+
+    CompletableFuture<?> read = startReadUntilServerList();
+    test.cluster.dropTable("t");
+    test.cluster.createTable("t", "m");
+
+    assertThat(test.measureWait(read)).isLessThan(ofMillis(50));
+    assertThat(read).isCompleted();
+  }
+
+  @Test
+  void firstCallToADeniedTableNamesTheMissingGrant() {
+    createLargeTable();
+    test.cluster.deniedTables.add("t");
+
+    assertThat(awaitErrorCode(startReadUntilServerList())).isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  private CompletableFuture<?> startReadUntilServerList() {
+    int requestCount = test.getServer(0).mapRequestCount;
+    CompletableFuture<?> read = startFirstRead();
+    test.simulation.runUntil(() -> test.getServer(0).mapRequestCount > requestCount);
+    return read;
+  }
+
+  private ErrorCode awaitErrorCode(CompletableFuture<?> read) {
+    assertThat(test.measureWait(read)).isLessThan(ofMillis(500));
+    return ((RowshardException) catchThrowable(read::join).getCause()).getCode();
+  }
+
   private void createLargeTable() {
     test.cluster.createTable(
         "large", IntStream.range(0, 1_000).mapToObj("%04d"::formatted).toArray(String[]::new));
@@ -65,10 +126,14 @@ class FirstMapTest {
   }
 
   /** Starts a client, which reads a row of server 0. */
-  private Duration measureFirstRead() {
+  private CompletableFuture<?> startFirstRead() {
     ClientCore client =
         test.connect(test.configure().bootstrapServers(test.getServer(0).address.toString()));
-    CompletableFuture<?> read = client.get("t", encode("a"));
+    return client.get("t", encode("a"));
+  }
+
+  private Duration measureFirstRead() {
+    CompletableFuture<?> read = startFirstRead();
     Duration duration = test.measureWait(read);
     assertThat(read).isCompleted();
     return duration;
