@@ -196,7 +196,8 @@ public final class Balancer {
         sources.remove(source);
         double maxUtilization =
             model.getUtilization(source, resource) - resource.getTolerance(hasStarted);
-        if (targets.isEmpty() || model.getUtilization(targets.first(), resource) >= maxUtilization) {
+        if (targets.isEmpty()
+            || model.getUtilization(targets.first(), resource) >= maxUtilization) {
           break; // The remaining sources are even less utilized.
         }
         for (Account target : chooseTargets(targets.headSet(source, /* inclusive= */ false))) {

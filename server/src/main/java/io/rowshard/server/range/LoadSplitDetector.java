@@ -2,6 +2,7 @@ package io.rowshard.server.range;
 
 import com.google.common.math.Quantiles;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBufUtil;
 import io.rowshard.protocol.client.MutationView;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -64,7 +65,7 @@ public final class LoadSplitDetector {
       this.minStepCount = minStepCount;
     }
 
-    /** Returns the share of the sorted {@code keys} that is below {@code key}. */
+    /** Returns the share of the sorted samples that is below {@code key}. */
     double getShareBelow(byte[] key) {
       // The comparator never reports a match, so the search ends at the first key that is not less.
       int result =
@@ -75,7 +76,7 @@ public final class LoadSplitDetector {
   }
 
   /** A candidate key, and the share of the latest period's load that is below it. */
-  private record Bound(byte[] key, double share) {}
+  private record Bound(ByteString key, double share) {}
 
   private Period current = new Period(0, 1);
 
@@ -147,8 +148,11 @@ public final class LoadSplitDetector {
     double maxDrift = MAX_DRIFT_PER_STEP * (earlier.stepCount + later.stepCount) / 2;
     List<Bound> candidates =
         earlier.keys.stream()
-            .map(key -> new Bound(key, later.getShareBelow(key)))
-            .filter(bound -> Math.abs(bound.share - earlier.getShareBelow(bound.key)) <= maxDrift)
+            .map(key -> new Bound(UnsafeByteOperations.unsafeWrap(key), later.getShareBelow(key)))
+            .filter(
+                bound ->
+                    Math.abs(bound.share - earlier.getShareBelow(bound.key.toByteArray()))
+                        <= maxDrift)
             .toList();
     List<Bound> bounds = new ArrayList<>();
     double lastShare = 0;
@@ -180,8 +184,6 @@ public final class LoadSplitDetector {
       partRates.add((float) (share * rowsPerSecond));
     }
     return new Release.Split(
-        bounds.stream().map(bound -> ByteString.copyFrom(bound.key)).toList(),
-        partRates,
-        /* isAutomatic= */ true);
+        bounds.stream().map(Bound::key).toList(), partRates, /* isAutomatic= */ true);
   }
 }
