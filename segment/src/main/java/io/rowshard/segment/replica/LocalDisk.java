@@ -197,7 +197,7 @@ public final class LocalDisk {
                 .submit(
                     Pool.DISK_READ,
                     () -> {
-                      openRuns.expireIdleFiles();
+                      openRuns.closeUnusedFiles();
                       return files.getSpace();
                     }),
             this::onSpaceMeasured,

@@ -10,7 +10,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,20 +23,15 @@ final class OpenFileCache {
 
   static final int MAX_IDLE_COUNT = 512;
 
-  /** In calls of {@link #expireIdleFiles}. */
-  static final int MAX_IDLE_AGE = 10;
-
-  private record IdleFile(Disk.File file, long tick) {}
-
   private final Disk disk;
 
   /** The least recently used first. */
-  private final Map<ReplicaName, IdleFile> idleFiles = new LinkedHashMap<>();
+  private final Map<ReplicaName, Disk.File> idleFiles = new LinkedHashMap<>();
 
   /** The reads in progress whose file still has its name. */
   private final List<Read> reusableReads = new ArrayList<>();
 
-  private long tick;
+  private boolean hasReusedFile;
 
   OpenFileCache(Disk disk) {
     this.disk = disk;
@@ -45,16 +39,16 @@ final class OpenFileCache {
 
   /** Returns an open file, which the caller owns. */
   Disk.File takeFile(ReplicaName name) throws IOException {
-    IdleFile idle = removeIdleFile(name);
+    Disk.File idle = reuseIdleFile(name);
     if (idle != null) {
-      return idle.file;
+      return idle;
     }
     try {
       return disk.open(name.toString(), Disk.Mode.DIRECT);
     } catch (NoSuchFileException e) {
       throw e;
     } catch (IOException e) {
-      closeFiles(removeOldestFiles(oldest -> true)); // The process may be out of descriptors.
+      closeFiles(removeOldestFiles(0)); // The process may be out of descriptors.
       throw e;
     }
   }
@@ -81,7 +75,7 @@ final class OpenFileCache {
 
   /** Makes the next use of {@code name} open it again. */
   void closeFile(ReplicaName name) {
-    IdleFile idle = removeName(name);
+    Disk.File idle = removeName(name);
     if (idle != null) {
       closeFiles(List.of(idle));
     }
@@ -89,58 +83,56 @@ final class OpenFileCache {
 
   void renameFile(ReplicaName source, ReplicaName target) throws IOException {
     disk.rename(source.toString(), target.toString());
-    IdleFile idle = removeName(source);
+    Disk.File idle = removeName(source);
     if (idle != null) {
-      addFile(target, idle.file);
+      addFile(target, idle);
     }
   }
 
-  /** Closes the files that have been idle for {@link #MAX_IDLE_AGE} calls. */
-  void expireIdleFiles() {
-    List<IdleFile> expiredFiles;
+  /** Closes all idle files, unless one has been reused since the previous call. */
+  void closeUnusedFiles() {
+    List<Disk.File> unusedFiles;
     synchronized (this) {
-      tick++;
-      expiredFiles = removeOldestFiles(oldest -> tick - oldest.tick >= MAX_IDLE_AGE);
+      unusedFiles = removeOldestFiles(hasReusedFile ? MAX_IDLE_COUNT : 0);
+      hasReusedFile = false;
     }
-    closeFiles(expiredFiles);
+    closeFiles(unusedFiles);
   }
 
-  private synchronized @Nullable IdleFile removeIdleFile(ReplicaName name) {
-    return idleFiles.remove(name);
+  private synchronized Disk.@Nullable File reuseIdleFile(ReplicaName name) {
+    Disk.File idle = idleFiles.remove(name);
+    hasReusedFile |= idle != null;
+    return idle;
   }
 
   /** Follows the removal from the directory, so any read that opened the file has started. */
-  private synchronized @Nullable IdleFile removeName(ReplicaName name) {
+  private synchronized Disk.@Nullable File removeName(ReplicaName name) {
     reusableReads.removeIf(read -> read.name.equals(name));
     return idleFiles.remove(name);
   }
 
   /** Returns the files to close. */
-  private synchronized List<IdleFile> putIdleFile(ReplicaName name, Disk.File file) {
-    IdleFile idle = new IdleFile(file, tick);
-    return idleFiles.putIfAbsent(name, idle) != null
-        ? List.of(idle)
-        : removeOldestFiles(oldest -> idleFiles.size() > MAX_IDLE_COUNT);
+  private synchronized List<Disk.File> putIdleFile(ReplicaName name, Disk.File file) {
+    return idleFiles.putIfAbsent(name, file) != null
+        ? List.of(file)
+        : removeOldestFiles(MAX_IDLE_COUNT);
   }
 
-  private synchronized List<IdleFile> removeOldestFiles(Predicate<IdleFile> condition) {
-    List<IdleFile> removedFiles = new ArrayList<>(0);
-    for (Iterator<IdleFile> files = idleFiles.values().iterator(); files.hasNext(); ) {
-      IdleFile oldest = files.next();
-      if (!condition.test(oldest)) {
-        break;
-      }
-      removedFiles.add(oldest);
+  private synchronized List<Disk.File> removeOldestFiles(int maxKeptCount) {
+    List<Disk.File> removedFiles = new ArrayList<>(0);
+    for (Iterator<Disk.File> files = idleFiles.values().iterator();
+        idleFiles.size() > maxKeptCount; ) {
+      removedFiles.add(files.next());
       files.remove();
     }
     return removedFiles;
   }
 
   /** The content is synced, so a failure loses nothing. */
-  private static void closeFiles(List<IdleFile> files) {
-    for (IdleFile idle : files) {
+  private static void closeFiles(List<Disk.File> files) {
+    for (Disk.File idle : files) {
       try {
-        idle.file.close();
+        idle.close();
       } catch (IOException e) {
         LOG.warn("Cannot close a run file: {}", e.toString());
       }
@@ -168,13 +160,13 @@ final class OpenFileCache {
 
     @Override
     public void close() {
-      List<IdleFile> unusedFiles;
+      List<Disk.File> unusedFiles;
       synchronized (OpenFileCache.this) {
         boolean isReusable = reusableReads.remove(this) && keepsFile;
         if (file == null) {
           return;
         }
-        unusedFiles = isReusable ? putIdleFile(name, file) : List.of(new IdleFile(file, tick));
+        unusedFiles = isReusable ? putIdleFile(name, file) : List.of(file);
       }
       closeFiles(unusedFiles);
     }

@@ -29,7 +29,8 @@ final class OpenFileCacheTest {
 
   @AfterEach
   void closeFiles() throws IOException {
-    expireFiles(OpenFileCache.MAX_IDLE_AGE);
+    cache.closeUnusedFiles();
+    cache.closeUnusedFiles();
     disk.close();
   }
 
@@ -90,11 +91,13 @@ final class OpenFileCacheTest {
   }
 
   @Test
-  void idleFileExpires() throws IOException {
-    expireFiles(OpenFileCache.MAX_IDLE_AGE - 1);
+  void filesStayOpenOnlyWhileSomeAreReused() throws IOException {
+    addFile(createName(1));
+    cache.takeFile(createName(1)).close();
+    cache.closeUnusedFiles();
     assertThat(file.getLength()).isZero();
 
-    expireFiles(1);
+    cache.closeUnusedFiles();
 
     assertClosed(file);
   }
@@ -120,12 +123,6 @@ final class OpenFileCacheTest {
     Disk.File created = disk.create(name.toString(), Disk.Mode.DIRECT);
     cache.addFile(name, created);
     return created;
-  }
-
-  private void expireFiles(int callCount) {
-    for (int call = 0; call < callCount; call++) {
-      cache.expireIdleFiles();
-    }
   }
 
   private static void assertClosed(Disk.File closedFile) {
