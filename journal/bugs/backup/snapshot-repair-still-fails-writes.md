@@ -9,6 +9,6 @@
 **Failed fix.** One attempt gave these copies a write class that must leave 1.25 times the reserve free. It passed in the simulator. On real processes, the repair did not finish within 90 s in three of three runs,
 probably because concurrent copies exhausted the space and all failed. The attempt was withdrawn, since missing replicas are worse than refused writes.
 
-**Fix.** The coordinator substitutes the first copy in all snapshots that share the run, so that only those that have already started copy it. This was tested in the simulator only.
+**Fix.** The coordinator substitutes the first copy in all snapshots that share the run, so that only those that have already started copy it. Doing so at its next two ticks still failed 1 of 24 seeds, so it now starts at once, which passed 32 of 32. Deleting the copies in stale commits at once did not help. This was tested in the simulator only.
 
 **Test:** `FullDiskScenarioTest.writesSucceedWhileSnapshotsRepairTheirSharedRuns`.

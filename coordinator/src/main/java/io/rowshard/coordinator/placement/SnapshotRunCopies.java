@@ -32,8 +32,8 @@ import java.util.function.Predicate;
  * This is not stored, so a new term may keep one more copy.
  */
 public final class SnapshotRunCopies {
-  private static final int MAX_RANGE_COUNT_PER_TICK = 32;
-  private static final int MAX_BACKLOG_RANGE_COUNT = 100 * MAX_RANGE_COUNT_PER_TICK;
+  private static final int MAX_RANGE_COUNT_PER_STEP = 32;
+  private static final int MAX_BACKLOG_RANGE_COUNT = 100 * MAX_RANGE_COUNT_PER_STEP;
 
   /** Scans use at most a tenth of a core. */
   private static final int SCAN_IDLE_FACTOR = 9;
@@ -108,6 +108,7 @@ public final class SnapshotRunCopies {
         isChanged = true;
       } else if (file.getFileId() != source.getFileId()) {
         recordCopy(source, file);
+        loop.execute(this::substituteCopies); // Until then, other ranges start to copy the run.
       }
     }
     return isChanged ? Manifests.setRuns(newManifest.toBuilder(), runs).build() : newManifest;
@@ -119,12 +120,7 @@ public final class SnapshotRunCopies {
 
   /** Puts committed copies into the snapshot ranges that have their sources. Call it each tick. */
   public void substituteCopies() {
-    for (int count = 0; count < MAX_RANGE_COUNT_PER_TICK && !dueRangeIds.isEmpty(); count++) {
-      Range range = metadata.getRange(dueRangeIds.removeFirstLong());
-      if (range != null && range.isOpen() && !range.getOwner().isClosed()) {
-        substituteCopies(range);
-      }
-    }
+    substituteDueRanges();
     long nowNanos = loop.getMonotonicNanos();
     if (dueRangeIds.isEmpty() && nowNanos >= nextScanNanos) {
       pendingCopiesBySourceId
@@ -135,6 +131,15 @@ public final class SnapshotRunCopies {
                       || (!files.isNeeded(pending.copy) && nowNanos > pending.commitDeadlineNanos));
       startScan(
           pendingCopiesBySourceId.values().stream().filter(each -> isUsable(each.copy)).toList());
+    }
+  }
+
+  private void substituteDueRanges() {
+    for (int count = 0; count < MAX_RANGE_COUNT_PER_STEP && !dueRangeIds.isEmpty(); count++) {
+      Range range = metadata.getRange(dueRangeIds.removeFirstLong());
+      if (range != null && range.isOpen() && !range.getOwner().isClosed()) {
+        substituteCopies(range);
+      }
     }
   }
 
@@ -179,6 +184,7 @@ public final class SnapshotRunCopies {
           copies.stream()
               .filter(pending -> !result.sourceIds.contains(pending.source.getFileId()))
               .forEach(each -> pendingCopiesBySourceId.remove(each.source.getFileId(), each));
+          substituteDueRanges();
         });
   }
 
