@@ -240,6 +240,20 @@ class LogRecoveryTest {
     assertThat(cluster.sumCounter("recovery.loads")).isEqualTo(5);
   }
 
+  @Test
+  void opensALogWithTheResponsesToItsFence() {
+    log.commitGroups(70);
+    log.owner.process.kill();
+    simulation.await(newOwner.service.fenceLog(log.close()));
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(newOwner.service.openLog(log.close(), 0)).isCompleted();
+
+    assertThat(newOwner.service.openLog(log.close(), 0))
+        .as("a retry calls the holders again")
+        .isNotDone();
+  }
+
   /** All fences of a restart arrive at once, so loads for them could exceed the heap. */
   @Test
   void fencesRestartedHoldersWithoutLoadingAReplica() {
