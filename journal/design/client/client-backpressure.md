@@ -59,6 +59,15 @@ The costs:
   up to 22 s. The coordinator evicted a server for a stalled log in that run. The earlier rules had no error and no eviction
   in one run of the same load.
 
+## Blocking only the writers of the slow server
+
+Until a range counts as stalled, its rows could fill the buffer and block every thread. `write` now also returns when its own row has an outcome. A full buffer ends the linger, so a thread that writes
+to healthy ranges continues at one row for each round trip. This needs no threshold, fails no row, and keeps the bound of one extra row for each thread.
+
+A thread that writes to the slow server still blocks for 0.5 s or `stallTimeout`, so `FullBufferScenarioTest` still fails. With bounded memory, that thread must either block or lose rows. The test's limits of 0.25 and 1 s
+would fail the rows of a bulk load in the pauses of 0.35 and 1.5 s that `BackpressureTest` requires it to survive, unless the defaults change. One bulk load of 900,000 rows on four real servers had no failure with
+`stallTimeout` at 0.9 s, and blocked for at most 0.17 s. That load was too light to justify a lower default, given the refusals above.
+
 ## Mistakes
 
 - Health was first designed per server. A range that refuses forever on a responsive server fills the buffer just as well, so

@@ -71,9 +71,11 @@ its ranges for about a second, so it cost more than the delay. The signal is a t
 | Any delay above 300 ms for 0.7 s (before) | 1.8 s |
 | Any delay above 1 s for 0.7 s | 2.8 s |
 | As before, but counted only while a write takes 1 s, or a timer, sync or heartbeat 250 ms | 1.8 s; 2.0 s with 7% |
-| As before, and one such report at the end (chosen) | See [below](#slow-disks-and-lossy-links-on-real-processes) |
+| As before, and one such report at the end | 1.2 s; 2.2 s with 7%, which first tried planned moves |
+| The same with 167 ms (chosen) | 2.9 s at a load average of about 100; 0.9 and 1.3 s with about 8% |
 
-Each figure is one run on a loaded machine. A planned move takes at least four such steps in a row, hence the 250 ms. The logs have the last reports of only two of the nine, and neither meets the new rule.
+Each figure is one run on a loaded machine, where the old rule also took 2.6 to 2.9 s above a load average of 100. A planned move takes at least six such steps in a row, hence the 167 ms.
+The logs have the last reports of only two of the nine, and one of those would still be evicted. What is missing is the share of each tick in which a server could not run: its CPU pressure covers 5 s.
 
 **Two survivors of the rack's loss were evicted for slow moves,** 13 and 16 s after it. One was still reading logs for its 190 new ranges, and the balancer had asked it for moves meanwhile. Its status
 as a recovering server had ended 9 s after the *assignment*, and the timeout of moves ignored both that status and the cluster's usual delay. The status now lasts while its ranges keep opening, and

@@ -53,7 +53,7 @@ final class SlowDisk {
   /** Restarts {@code node} with the library, and without a delay. */
   SlowDisk(TestCluster cluster, LocalNode node) {
     delayFile = node.getLogFile().resolveSibling(node + ".sync-delay").toAbsolutePath();
-    Path library = compileLibrary(delayFile.getParent());
+    Path library = compileLibrary(delayFile.resolveSibling("slow_disk.so"));
     cluster.kill(node);
     cluster.setEnvironment(
         node, Map.of("LD_PRELOAD", library.toString(), "SYNC_DELAY_FILE", delayFile.toString()));
@@ -64,9 +64,9 @@ final class SlowDisk {
     callUnchecked(() -> Files.writeString(delayFile, String.valueOf(delay.toMillis())));
   }
 
-  private static Path compileLibrary(Path directory) {
-    Path source = callUnchecked(() -> Files.writeString(directory.resolve("slow_disk.c"), SOURCE));
-    Path library = directory.resolve("slow_disk.so");
+  private static Path compileLibrary(Path library) {
+    Path source =
+        callUnchecked(() -> Files.writeString(library.resolveSibling("slow_disk.c"), SOURCE));
     ProcessBuilder compiler =
         new ProcessBuilder(
                 "cc", "-shared", "-fPIC", "-o", library.toString(), source.toString(), "-ldl")
