@@ -13,6 +13,7 @@ import io.rowshard.cli.admin.ConfirmTimeCommand;
 import io.rowshard.cli.admin.QuotaCommand;
 import io.rowshard.cli.admin.RangeCommand;
 import io.rowshard.cli.admin.ReplicaCommands;
+import io.rowshard.cli.admin.ReplicationCommands;
 import io.rowshard.cli.admin.ServerStateCommands;
 import io.rowshard.cli.admin.SnapshotCommand;
 import io.rowshard.cli.admin.StatusCommand;
@@ -80,6 +81,7 @@ public final class RowshardCommand {
           RangeCommand.class,
           StreamCommand.class,
           QuotaCommand.class,
+          ReplicationCommands.class,
           SnapshotCommand.class,
           BackupCommand.class,
           ConfigCommand.class,

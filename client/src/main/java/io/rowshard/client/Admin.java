@@ -1,11 +1,13 @@
 package io.rowshard.client;
 
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PendingRepairs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -19,7 +21,7 @@ import java.util.function.Consumer;
  */
 public interface Admin {
   /** At the load of a typical fleet, this retention needs no merge of change files. */
-  Duration DEFAULT_STREAM_RETENTION = Duration.ofMinutes(25);
+  Duration DEFAULT_STREAM_RETENTION = Duration.ofMillis(Limits.DEFAULT_STREAM_RETENTION_MILLIS);
 
   /** Creates a table with {@link TableOptions#DEFAULT}. */
   default void createTable(String table, List<byte[]> splitKeys) {
@@ -71,6 +73,38 @@ public interface Admin {
 
   /** Returns the quotas by table name, in name order. It is as current as {@link #listTables}. */
   Map<String, Quota> listQuotas();
+
+  /**
+   * Creates {@code table} as a standby of the table with that name in another cluster. It returns
+   * once the copy has started.
+   *
+   * @param sourceServers comma-separated client addresses of that cluster, as this one's nodes
+   *     reach it
+   */
+  void createReplication(String table, String sourceServers);
+
+  /** Returns an empty result if {@code table} has no replication. */
+  Optional<ReplicationStatus> getReplicationStatus(String table);
+
+  /**
+   * Makes the standby {@code table} the primary, and its primary the standby. No write is lost, and
+   * both refuse writes for a few seconds. It has no effect on a primary.
+   */
+  ReplicationStatus switchOverToStandby(String table);
+
+  /**
+   * Makes the standby {@code table} the primary without waiting for the present one, which is
+   * fenced when it next reaches this cluster. Writes from {@link ReplicationStatus#lossWindowStart}
+   * on may be lost. It has no effect on a primary.
+   */
+  ReplicationStatus promoteStandby(String table);
+
+  /**
+   * Ends this side of the replication of {@code table}, which keeps its data and takes writes.
+   *
+   * @param force needed if both clusters could then take writes
+   */
+  void deleteReplication(String table, boolean force);
 
   /** Deletes a table and its data. */
   void dropTable(String table);

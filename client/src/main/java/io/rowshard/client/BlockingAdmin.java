@@ -11,6 +11,7 @@ import io.rowshard.protocol.proto.PendingRepairs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -69,6 +70,31 @@ final class BlockingAdmin implements Admin {
   @Override
   public void disableChangeStream(String table) {
     Blocking.await(admin.disableChangeStream(table));
+  }
+
+  @Override
+  public void createReplication(String table, String sourceServers) {
+    Blocking.await(admin.getReplications().createReplication(table, sourceServers));
+  }
+
+  @Override
+  public Optional<ReplicationStatus> getReplicationStatus(String table) {
+    return Blocking.await(admin.getReplications().getStatus(table));
+  }
+
+  @Override
+  public ReplicationStatus switchOverToStandby(String table) {
+    return Blocking.await(admin.getReplications().promoteStandby(table, /* force= */ false));
+  }
+
+  @Override
+  public ReplicationStatus promoteStandby(String table) {
+    return Blocking.await(admin.getReplications().promoteStandby(table, /* force= */ true));
+  }
+
+  @Override
+  public void deleteReplication(String table, boolean force) {
+    Blocking.await(admin.getReplications().deleteReplication(table, force));
   }
 
   @Override

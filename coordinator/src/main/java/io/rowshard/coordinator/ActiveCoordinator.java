@@ -216,6 +216,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     fileMover.advanceMoves();
     purges.advancePurges();
     changeStreams.advanceTickIfDue();
+    metrics.updateReplicationGauges(admin.advanceReplications());
     admin.advanceCommands();
     watches.expireWatches();
     metrics.updateGauges(metadata, assigner.getMoveCount());

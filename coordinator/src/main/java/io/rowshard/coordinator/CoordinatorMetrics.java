@@ -9,10 +9,13 @@ import io.micrometer.core.instrument.Timer;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.service.ClusterReport;
+import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.FileMoveStatus;
 import io.rowshard.protocol.proto.ReplicaStatus;
+import io.rowshard.protocol.proto.ReplicationReport;
 import io.rowshard.protocol.proto.ServerInfo;
+import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /** A coordinator's meters. The gauges of a standby are 0. */
@@ -50,6 +53,7 @@ public final class CoordinatorMetrics {
   private volatile ReplicaStatus replicas = ReplicaStatus.getDefaultInstance();
   private volatile FileMoveStatus fileMoveStatus = FileMoveStatus.getDefaultInstance();
   private volatile ClockStatus clocks = ClockStatus.getDefaultInstance();
+  private volatile List<ReplicationReport> replications = List.of();
 
   CoordinatorMetrics(MeterRegistry registry) {
     terms = createCounter(registry, "terms", "Times this coordinator became active");
@@ -91,6 +95,23 @@ public final class CoordinatorMetrics {
         Snapshot::unavailableRangeCount);
     createGauge(registry, "ranges.moving", "Ranges asked to move", Snapshot::moveCount);
     createGauge(registry, "map.version", "The cluster map's version", Snapshot::mapVersion);
+    createGauge(
+        registry,
+        "replication.lag.seconds",
+        "The highest age of the watermark of a standby that has finished its first copy",
+        unused ->
+            replications.stream().mapToLong(ReplicationRoles::computeLagMillis).reduce(0, Math::max)
+                / 1e3);
+    createGauge(
+        registry,
+        "replication.copying.ranges",
+        "Ranges of standbys that are being copied, which prevents a promotion",
+        unused -> replications.stream().mapToInt(ReplicationReport::getCopyingRangeCount).sum());
+    createGauge(
+        registry,
+        "replication.problems",
+        "Replications that report why their standby does not advance",
+        unused -> replications.stream().filter(report -> !report.getProblem().isEmpty()).count());
     createGauge(
         registry,
         "clocks.skewed",
@@ -207,8 +228,13 @@ public final class CoordinatorMetrics {
     clocks = status;
   }
 
+  void updateReplicationGauges(List<ReplicationReport> reports) {
+    replications = reports;
+  }
+
   void clearGauges() {
     fileMoveStatus = FileMoveStatus.getDefaultInstance();
+    replications = List.of();
     replicas = ReplicaStatus.getDefaultInstance();
     clocks = ClockStatus.getDefaultInstance();
     snapshot = Snapshot.STANDBY;

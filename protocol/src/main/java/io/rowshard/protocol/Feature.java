@@ -47,6 +47,9 @@ public enum Feature {
   CLUSTER_SETTINGS(ClusterVersion.V2),
   /** A table's entry has a quota, which servers enforce. */
   QUOTAS(ClusterVersion.V2),
+  /** A table has a role in a pair of clusters, and a standby's redo records hold pages. */
+  REPLICATION(ClusterVersion.V2),
+
   /** Redo records have positions, and manifests list change files. */
   CHANGE_STREAMS(ClusterVersion.V2);
 

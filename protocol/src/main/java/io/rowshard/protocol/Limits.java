@@ -67,6 +67,7 @@ public final class Limits {
   public static final int MAX_EXCLUSION_COUNT = 16;
 
   public static final long MIN_STREAM_RETENTION_MILLIS = 1_000;
+  public static final long DEFAULT_STREAM_RETENTION_MILLIS = 25 * 60_000;
   public static final long MAX_STREAM_RETENTION_MILLIS = 24 * 3_600_000;
 
   private Limits() {}

@@ -46,6 +46,8 @@ import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.RegisterResponse;
 import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.protocol.proto.StandbyProgressRequest;
+import io.rowshard.protocol.proto.StandbyProgressResponse;
 import io.rowshard.protocol.proto.SweepRequest;
 import io.rowshard.protocol.proto.SweepResponse;
 import io.rowshard.protocol.proto.UploadPartRequest;
@@ -298,6 +300,14 @@ public final class Methods {
           Role.NODE,
           Codec.of(MoveFileRequest.parser()),
           Codec.of(FileInfo.parser()));
+
+  public static final Method<StandbyProgressRequest, StandbyProgressResponse> GET_STANDBY_PROGRESS =
+      new Method<>(
+          61,
+          "GetStandbyProgress",
+          Role.NODE,
+          Codec.of(StandbyProgressRequest.parser()),
+          Codec.of(StandbyProgressResponse.parser()));
 
   public static final Method<FetchMapRequest, FetchMapResponse> FETCH_MAP =
       new Method<>(

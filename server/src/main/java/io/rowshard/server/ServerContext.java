@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.config.ClusterSettings;
+import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.SegmentService;
 import io.rowshard.server.admission.Admission;
@@ -30,6 +31,7 @@ public record ServerContext(
     EventLoop loop,
     ServerClock clock,
     ByteBufAllocator allocator,
+    ClusterNetwork network,
     ClusterMap map,
     SegmentService segments,
     StorageEngine engine,

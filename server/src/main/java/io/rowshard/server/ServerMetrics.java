@@ -43,6 +43,8 @@ public final class ServerMetrics {
   public final Counter deletedFiles;
   public final Counter changeRequests;
   public final Counter changeBytes;
+  public final Counter standbyBytes;
+  public final Counter standbyResyncs;
   public final Timer writeLatency;
   public final Timer readLatency;
   public final Timer loopLag;
@@ -90,6 +92,12 @@ public final class ServerMetrics {
     markSpills = createCounter("session.spills", "Ranges whose session marks were spilled to disk");
     changeRequests = createCounter("stream.requests", "Requests for changes received");
     changeBytes = createCounter("stream.sent.bytes", "Bytes of changes sent to readers");
+    standbyBytes =
+        createCounter(
+            "standby.received.bytes", "Bytes of changes and copies received from primaries");
+    standbyResyncs =
+        createCounter(
+            "standby.resyncs", "Key intervals copied again because their changes had been dropped");
     deletedFiles = createCounter("file.deletions", "Garbage replicas deleted");
   }
 

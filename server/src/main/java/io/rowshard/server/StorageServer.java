@@ -101,6 +101,7 @@ public final class StorageServer {
             loop,
             clock,
             network.getAllocator(),
+            network,
             map,
             Segments.start(
                 config.segment(),
@@ -233,6 +234,11 @@ public final class StorageServer {
         Methods.MOVE_FILE,
         (request, responder) ->
             server.dispatchRequest(responder, host -> host.moveFile(request, responder)));
+    peerRpc.register(
+        Methods.GET_STANDBY_PROGRESS,
+        (request, responder) ->
+            server.dispatchRequest(
+                responder, host -> host.getStandbys().handleProgress(request, responder)));
     peerRpc.register(Methods.PING, admin::handlePing);
     peerRpc.register(Methods.PROBE, admin::handleProbe);
     peerRpc.register(Methods.READ_CLOCK, admin::handleReadClock);

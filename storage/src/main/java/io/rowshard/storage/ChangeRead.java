@@ -4,8 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rowshard.protocol.proto.ChangeSpan;
 import io.rowshard.protocol.stream.ChangeFormat;
+import io.rowshard.storage.change.EncodedChange;
 import io.rowshard.storage.entry.ByteBuilder;
-import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.memtable.ChangeJournal;
@@ -26,6 +27,7 @@ public final class ChangeRead {
   private final Slice rowKey = new Slice();
   private long position;
   private long remainingBytes;
+  private boolean includesKeys;
 
   /** Selects the positions in {@code (span.position, endPosition]}. */
   public ChangeRead(ChangeSpan span, long endPosition, long byteLimit) {
@@ -34,6 +36,11 @@ public final class ChangeRead {
     position = span.getPosition();
     this.endPosition = endPosition;
     remainingBytes = byteLimit;
+  }
+
+  /** Makes the output include idempotency keys. Call it before the first read. */
+  public void includeKeys() {
+    includesKeys = true;
   }
 
   /** Returns the position up to which the output is complete. */
@@ -63,8 +70,14 @@ public final class ChangeRead {
     if (output.getLength() == 0) {
       return 0;
     }
-    int offset = ChangeFormat.HEADER_BYTES + Bytes.getUnsignedShort(output.getArray(), Long.BYTES);
-    return Version.getTimestampMillis(output.slice(offset, new Slice()));
+    EncodedChange first = new EncodedChange();
+    try {
+      first.wrap(output.getArray(), 0);
+    } catch (IOException e) {
+      throw new IllegalStateException("a change that was just copied is malformed", e);
+    }
+    EntryCursor keyEntry = first.getKeyEntry();
+    return Version.getTimestampMillis(keyEntry == null ? first.getVersion() : keyEntry.getValue());
   }
 
   /** Declares that the range has no change above {@link #getPosition}. */
@@ -79,7 +92,7 @@ public final class ChangeRead {
       int offset = output.getLength();
       if (advanceTo(journal.getPosition(index))
           && containsKey(journal.sliceRowKey(index, rowKey))) {
-        journal.appendChange(index, rowKey, output);
+        journal.appendChange(index, rowKey, includesKeys, output);
       }
       remainingBytes -= Math.max(MIN_CHANGE_BYTES, output.getLength() - offset);
     }
@@ -87,34 +100,20 @@ public final class ChangeRead {
 
   /** As {@link #readJournal}, for the whole of a decompressed block. */
   public void readBlock(byte[] block) throws IOException {
-    for (int offset = 0; offset < block.length; ) {
-      int length = measureChange(block, offset);
-      long changePosition = Bytes.getLong(block, offset);
-      rowKey.wrap(
-          block,
-          offset + ChangeFormat.HEADER_BYTES,
-          Bytes.getUnsignedShort(block, offset + Long.BYTES));
-      if (changePosition > position && advanceTo(changePosition) && containsKey(rowKey)) {
-        output.append(block, offset, length);
+    EncodedChange change = new EncodedChange();
+    for (int offset = 0; offset < block.length; offset = change.getBytes().getEndOffset()) {
+      long changePosition = change.wrap(block, offset).getPosition();
+      if (changePosition > position
+          && advanceTo(changePosition)
+          && containsKey(change.getRowKey())) {
+        if (includesKeys) {
+          output.append(change.getBytes());
+        } else {
+          change.appendRowChange(output);
+        }
       }
-      offset += length;
     }
     remainingBytes -= block.length;
-  }
-
-  private static int measureChange(byte[] block, int offset) throws IOException {
-    long length = ChangeFormat.HEADER_BYTES;
-    long versionLength = 0;
-    if (length <= block.length - offset) {
-      versionLength = Bytes.getInt(block, offset + Long.BYTES + Short.BYTES);
-      length += Bytes.getUnsignedShort(block, offset + Long.BYTES) + versionLength;
-    }
-    if (versionLength < Version.HEADER_BYTES || length > block.length - offset) {
-      throw new IOException(
-          "the change at offset=%d of a block of %d bytes is truncated"
-              .formatted(offset, block.length));
-    }
-    return (int) length;
   }
 
   /** Returns whether the next change, at {@code changePosition}, is at most the end position. */

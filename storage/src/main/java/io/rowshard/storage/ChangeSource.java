@@ -1,5 +1,8 @@
 package io.rowshard.storage;
 
+import io.rowshard.protocol.proto.ChangeSpan;
+import io.rowshard.protocol.proto.SourceProgress;
+import io.rowshard.protocol.proto.StatePage;
 import java.util.concurrent.CompletableFuture;
 
 /** The retained changes of one range. Confined to the event loop. */
@@ -30,4 +33,11 @@ public interface ChangeSource {
    * closed. The future fails if a file is unreadable.
    */
   CompletableFuture<Void> readChanges(ChangeRead read);
+
+  /**
+   * Reads the entries of {@code span} from {@code start} on, as they are during this call. The page
+   * exceeds {@code byteLimit} by one cell or one small row at most.
+   */
+  CompletableFuture<StatePage> readState(
+      ChangeSpan span, SourceProgress.CopyPoint start, int byteLimit);
 }

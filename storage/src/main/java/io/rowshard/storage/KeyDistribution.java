@@ -77,7 +77,11 @@ final class KeyDistribution {
   private static List<KeySample> sampleMemtable(Memtable memtable) {
     List<byte[]> keys = memtable.sampleKeys(MEMTABLE_SAMPLE_COUNT);
     long byteCount = memtable.getMemoryBytes() / ASSUMED_COMPRESSION_RATIO;
-    return keys.stream().map(key -> new KeySample(Slice.of(key), byteCount / keys.size())).toList();
+    return keys.stream()
+        .map(Slice::of)
+        .filter(key -> !EntryKey.isHashed(key))
+        .map(key -> new KeySample(key, byteCount / keys.size()))
+        .toList();
   }
 
   private static KeySample toRowKeySample(KeySample sample) {

@@ -7,9 +7,12 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.rowshard.protocol.cluster.ChangeFile;
 import io.rowshard.protocol.proto.ChangeManifest;
+import io.rowshard.protocol.proto.ChangeSpan;
 import io.rowshard.protocol.proto.ChangeStream;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeManifest;
+import io.rowshard.protocol.proto.SourceProgress;
+import io.rowshard.protocol.proto.StatePage;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.segment.RunFiles.Priority;
@@ -167,6 +170,13 @@ final class RangeChanges implements ChangeSource {
       read.skipToEnd();
     }
     return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<StatePage> readState(
+      ChangeSpan span, SourceProgress.CopyPoint start, int byteLimit) {
+    return StateScan.readPage(
+        state, span.getStartKey(), span.getEndKey(), start, byteLimit, /* isKeysOnly= */ false);
   }
 
   /**

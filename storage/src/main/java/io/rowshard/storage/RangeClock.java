@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.FeatureGate;
+import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.storage.entry.Cutoffs;
@@ -87,8 +88,12 @@ final class RangeClock {
 
   /** Returns the cutoffs below which flushes and compactions may remove entries. */
   Cutoffs readRetentionCutoffs() {
-    long retentionMillis = clock.getRetentionTimeMillis();
     TableInfo info = table.get();
+    long retentionMillis =
+        ReplicationRoles.isReadOnly(info)
+            ? Math.min(
+                clock.getRetentionTimeMillis(), info.getReplication().getRetentionTimeMillis())
+            : clock.getRetentionTimeMillis();
     retentionCutoffMillis =
         Math.max(retentionCutoffMillis, TableExpiry.computeRowCutoffMillis(info, retentionMillis));
     Cutoffs cutoffs = readCutoffs();
@@ -112,11 +117,15 @@ final class RangeClock {
   Cutoffs readCutoffs() {
     long expiryMillis = clock.getExpiryTimeMillis();
     TableInfo info = table.get();
-    rowCutoffMillis =
+    long cutoffMillis =
         Math.max(rowCutoffMillis, TableExpiry.computeRowCutoffMillis(info, expiryMillis));
+    // A standby's cutoff falls when it learns that the primary has prolonged the time to live.
+    if (!ReplicationRoles.isReadOnly(info)) {
+      rowCutoffMillis = cutoffMillis;
+    }
     return new Cutoffs(
         readMillis(),
-        isRowExpirySuspended ? 0 : rowCutoffMillis,
+        isRowExpirySuspended ? 0 : cutoffMillis,
         TableExpiry.computeKeyCutoffMillis(info, expiryMillis));
   }
 }

@@ -6,6 +6,7 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.storage.entry.Cutoffs;
+import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.memtable.Memtable;
@@ -126,6 +127,20 @@ final class RangeState {
       }
     }
     return sortedRuns;
+  }
+
+  boolean hasHashedKeysInMemtables() {
+    return active.hasHashedKeys()
+        || (!frozen.isEmpty() && frozen.stream().anyMatch(Memtable::hasHashedKeys));
+  }
+
+  /** Returns whether a memtable has the hashed form of the idempotency key {@code key}. */
+  boolean hasHashedFormInMemtable(EntryKey key) {
+    if (!hasHashedKeysInMemtables()) {
+      return false;
+    }
+    EntryKey hashedKey = EntryKey.computeHashedKey(key.getBytes());
+    return getMemtables().stream().anyMatch(memtable -> memtable.findChain(hashedKey) != null);
   }
 
   /** Returns the runs that may have an unexpired hashed key. */

@@ -1,5 +1,6 @@
 package io.rowshard.cli.admin;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.cli.data.ClientOptions;
 import io.rowshard.cli.data.Output;
 import io.rowshard.client.Admin;
@@ -65,6 +66,17 @@ final class AdminOptions {
 
   /** Runs {@code change}, which may take long, and confirms it with {@code message}. */
   void apply(Consumer<Admin> change, String message) {
+    runChange(
+        admin -> {
+          change.accept(admin);
+          return message;
+        });
+    output.printResult(message, Map.of("result", message));
+  }
+
+  /** Runs {@code change}, which may take long, and returns its result. */
+  @CanIgnoreReturnValue
+  <T> T runChange(Function<Admin, T> change) {
     try {
       query(Admin::getClusterStatus); // Reports an unreachable cluster within the short timeout.
     } catch (RowshardException e) {
@@ -74,8 +86,7 @@ final class AdminOptions {
       }
     }
     try (RowshardClient client = clientOptions.connect(LONG_TIMEOUT)) {
-      change.accept(client.admin());
+      return change.apply(client.admin());
     }
-    output.printResult(message, Map.of("result", message));
   }
 }

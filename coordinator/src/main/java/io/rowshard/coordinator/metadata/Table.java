@@ -46,6 +46,13 @@ public final class Table {
         : getInfo().getName();
   }
 
+  /** Returns the number of the table's last accepted loss, or 0. */
+  public int findLastLossNumber() {
+    return ranges.stream()
+        .mapToInt(range -> range.getLossBound().getLossNumber())
+        .reduce(getInfo().getRepairedLossNumber(), Math::max);
+  }
+
   public long getStoredBytes() {
     return storedBytes;
   }

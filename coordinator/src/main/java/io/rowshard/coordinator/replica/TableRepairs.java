@@ -29,7 +29,7 @@ final class TableRepairs {
   /** Returns the number for a new loss in {@code table}, or 0 before cluster version 2. */
   int computeNextLossNumber(Table table) {
     return metadata.getClusterVersion().isEnabled(Feature.REPAIR_PENDING)
-        ? findLastLossNumber(table) + 1
+        ? table.findLastLossNumber() + 1
         : 0;
   }
 
@@ -42,7 +42,7 @@ final class TableRepairs {
                 PendingRepairs.Table.newBuilder()
                     .setTableId(table.getInfo().getTableId())
                     .setName(table.getInfo().getName())
-                    .setLossNumber(findLastLossNumber(table))
+                    .setLossNumber(table.findLastLossNumber())
                     .build())
         .toList();
   }
@@ -52,7 +52,7 @@ final class TableRepairs {
     if (table == null || table.getInfo().getDropped()) {
       return;
     }
-    int lossNumber = Math.min(repair.getLossNumber(), findLastLossNumber(table));
+    int lossNumber = Math.min(repair.getLossNumber(), table.findLastLossNumber());
     if (lossNumber > table.getInfo().getRepairedLossNumber()) {
       LOG.info("An operator has finished the repair of table '{}'", table.describeName());
       metadata.putTable(
@@ -69,11 +69,5 @@ final class TableRepairs {
         .anyMatch(
             bound ->
                 LossBounds.isUnrepaired(bound, info) && bound.getEventTimeMillis() > cutoffMillis);
-  }
-
-  private static int findLastLossNumber(Table table) {
-    return table.ranges.stream()
-        .mapToInt(range -> range.getLossBound().getLossNumber())
-        .reduce(table.getInfo().getRepairedLossNumber(), Math::max);
   }
 }

@@ -24,6 +24,8 @@ import io.rowshard.protocol.proto.BackupCommand;
 import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.protocol.proto.CommandId;
 import io.rowshard.protocol.proto.ReplicaCommand;
+import io.rowshard.protocol.proto.ReplicationCommand;
+import io.rowshard.protocol.proto.ReplicationReport;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.AuditLog;
 import io.rowshard.protocol.rpc.ClusterNetwork;
@@ -79,6 +81,7 @@ public final class AdminService {
   private final BackupCommands backups;
   private final PurgeService purges;
   private final FileMover fileMover;
+  private final ReplicationCommands replications;
   private final List<PendingCommand> pendingCommands = new ArrayList<>();
 
   public AdminService(
@@ -113,6 +116,10 @@ public final class AdminService {
     this.tables = new TableCommands(metadata, assigner);
     this.conditionalChanges = new ConditionalTableChanges(metadata, assigner, tables);
     this.backups = new BackupCommands(loop, metadata, assigner, tables, snapshots);
+    this.replications =
+        new ReplicationCommands(
+            new ReplicationContext(
+                loop, network, metadata, committer, clocks, expiryTime, tables, purges));
   }
 
   public void handleAdmin(AdminRequest request, Responder<AdminResponse> responder) {
@@ -151,7 +158,8 @@ public final class AdminService {
       respond(responder, table == null ? response : response.setTable(table.getInfo()));
       return;
     }
-    if (!purges.isPolled(request.getFinishPurge())) {
+    if (!purges.isPolled(request.getFinishPurge())
+        && !request.getReplicationCommand().hasDescribe()) {
       AuditLog.recordCommand(request, responder.getCaller());
     }
     try {
@@ -179,6 +187,12 @@ public final class AdminService {
 
   private ClusterStatus buildStatus() {
     return ClusterReport.buildStatus(config, network, metadata, assigner.getMoveCount(), term);
+  }
+
+  /** Call this at each tick. Returns the state of each replication. */
+  public List<ReplicationReport> advanceReplications() {
+    replications.advanceLinks();
+    return replications.listReports();
   }
 
   /** Answers the commands that are complete or have waited long enough. */
@@ -242,6 +256,9 @@ public final class AdminService {
       }
       case BACKUP_COMMAND -> {
         return startBackupCommand(request.getBackupCommand());
+      }
+      case REPLICATION_COMMAND -> {
+        return startReplicationCommand(request.getReplicationCommand(), baseVersion);
       }
       case START_PURGE -> {
         tables.startPurge(
@@ -421,6 +438,22 @@ public final class AdminService {
     };
   }
 
+  private Operation startReplicationCommand(ReplicationCommand command, long baseVersion)
+      throws RpcException {
+    ReplicationCommands.Wait wait = replications.startCommand(command, baseVersion);
+    return new Operation() {
+      @Override
+      public @Nullable String advanceCommand() throws RpcException {
+        return wait.advanceCommand();
+      }
+
+      @Override
+      public AdminResponse.Builder buildResponse() {
+        return AdminResponse.newBuilder().setReplication(replications.buildReport(command));
+      }
+    };
+  }
+
   private Operation startReplicaCommand(ReplicaCommand command, CommandId id, long baseVersion)
       throws RpcException {
     ReplicaOperation operation = replicas.startOperation(command, id, baseVersion);
@@ -535,6 +568,7 @@ public final class AdminService {
 
   public void close() {
     snapshots.endAttempt();
+    replications.close();
     pendingCommands.forEach(command -> Coordinator.failAsStandby(command.responder()));
   }
 }

@@ -7,6 +7,8 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.ReplicationRoles;
+import io.rowshard.protocol.proto.ChangeStream;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.runtime.EventLoop;
@@ -77,18 +79,29 @@ public final class ChangeStreams {
     TableCommands.requireUnchanged(table.getInfo().getMapVersion(), baseVersion);
     TableInfo.Builder info = table.getInfo().toBuilder();
     if (retentionMillis == 0) {
+      TableCommands.requireValid(
+          !ReplicationRoles.isSource(table.getInfo()),
+          "the standby of table '%s' reads its stream; run 'replication delete' first"
+              .formatted(info.getName()));
       info.clearChangeStream();
     } else if (info.hasChangeStream()) {
       info.getChangeStreamBuilder().setRetentionMillis(retentionMillis);
     } else {
-      if (metadata.getTick() == 0) {
-        startTickTerm(metadata, random);
-      }
-      info.getChangeStreamBuilder()
-          .setStreamId(random.nextLong() | 1)
-          .setStartPosition(metadata.advanceTick())
-          .setRetentionMillis(retentionMillis);
+      info.setChangeStream(createStream(metadata, retentionMillis, random));
     }
     metadata.putTable(table.record.toBuilder().setTable(info));
+  }
+
+  /** The caller stores the result in this batch. */
+  static ChangeStream createStream(
+      Metadata metadata, long retentionMillis, RandomGenerator random) {
+    if (metadata.getTick() == 0) {
+      startTickTerm(metadata, random);
+    }
+    return ChangeStream.newBuilder()
+        .setStreamId(random.nextLong() | 1)
+        .setStartPosition(metadata.advanceTick())
+        .setRetentionMillis(retentionMillis)
+        .build();
   }
 }

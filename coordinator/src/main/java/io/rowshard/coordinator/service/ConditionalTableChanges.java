@@ -52,7 +52,7 @@ final class ConditionalTableChanges {
     }
     switch (command.getChangeCase()) {
       case REPLACE_SCHEMA -> replaceSchema(table, command.getReplaceSchema());
-      case DROP_TABLE -> tables.dropTable(table);
+      case DROP_TABLE -> tables.dropTable(table.getInfo().getTableId());
       case TRUNCATE_TABLE -> truncateTable(table, command.getTruncateTable());
       case CHANGE_NOT_SET ->
           throw new RpcException(Code.INVALID_ARGUMENT, "change_table has no known change");
@@ -61,6 +61,7 @@ final class ConditionalTableChanges {
 
   private void replaceSchema(Table table, AdminRequest.ChangeTable.ReplaceSchema change)
       throws RpcException {
+    TableCommands.requireWritable(table);
     TableInfo.Builder info = table.getInfo().toBuilder();
     if (change.hasTimeToLiveMillis()) {
       var options = info.getOptionsBuilder().setTimeToLiveMillis(change.getTimeToLiveMillis());
@@ -107,6 +108,8 @@ final class ConditionalTableChanges {
 
   private void truncateTable(Table table, AdminRequest.ChangeTable.TruncateTable change)
       throws RpcException {
+    TableCommands.requireWritable(table);
+    TableCommands.requireNoStandby(table);
     tables.requireServer();
     TableInfo.Builder info =
         TableInfo.newBuilder()
@@ -127,7 +130,7 @@ final class ConditionalTableChanges {
     LOG.info("Truncated table '{}' to {} empty ranges", info.getName(), successor.ranges.size());
   }
 
-  private static List<ByteString> listSplitKeys(Table table) {
+  static List<ByteString> listSplitKeys(Table table) {
     return table.ranges.stream()
         .map(range -> range.decodeRecord().getStartKey())
         .filter(key -> !key.isEmpty())

@@ -10,11 +10,13 @@ import io.rowshard.coordinator.metadata.Snapshot;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.PurgeStatus;
 import io.rowshard.protocol.proto.PurgeWait;
 import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.StandbyRecord;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
@@ -39,6 +41,11 @@ public final class PurgeService {
 
   /** Servers keep a marker for the longest delivery timeout, by their estimates of the time. */
   private static final long MARKER_RETENTION_MILLIS = Limits.MAX_DELIVERY_TIMEOUT_MILLIS + 5_000;
+
+  /**
+   * A purge waits beyond the client's timeout only for a standby that is at most this far behind.
+   */
+  private static final long MAX_STANDBY_LAG_MILLIS = 30_000;
 
   private final EventLoop loop;
   private final Metadata metadata;
@@ -153,6 +160,15 @@ public final class PurgeService {
 
     private PurgeStatus pollStatus() {
       pollNanos = loop.getMonotonicNanos();
+      if (wait == null && table != null && ReplicationRoles.isSource(table.getInfo())) {
+        StandbyRecord standby = table.record.getStandby();
+        if (standby.getPurgedVersion() < version) {
+          return PurgeStatus.newBuilder().setWait(describeStandbyWait(standby)).build();
+        }
+        if (standby.getPurgeIncomplete()) {
+          return result.clone().setStandbyIncomplete(true).setPrecedesExpiry(true).build();
+        }
+      }
       if (wait == null
           && result.getSnapshotNamesCount() == 0
           && result.getUnreachableServersCount() == 0
@@ -258,6 +274,14 @@ public final class PurgeService {
         result.addUnreachableServers(server.info.getClientAddress());
       }
     }
+  }
+
+  private PurgeWait describeStandbyWait(StandbyRecord standby) {
+    return PurgeWait.newBuilder()
+        .setReason("the standby has not purged the table yet; see 'rowshard replication status'")
+        .setProgressing(
+            metadata.getExpiryTimeMillis() - standby.getWatermarkMillis() < MAX_STANDBY_LAG_MILLIS)
+        .build();
   }
 
   /** Call this once the ranges are rewritten, so that all earlier idempotency keys are in runs. */

@@ -197,6 +197,7 @@ public final class SnapshotService {
               .clearPurgeVersion()
               .clearChangeStream()
               .clearQuota()
+              .clearReplication()
               .clearMinWriteVersion()
               .clearColumnFences()
               .addExpiryPauses(

@@ -9,6 +9,7 @@ import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.cluster.WriteQuotas;
@@ -262,6 +263,7 @@ final class TableCommands {
 
   private void updateOptions(Table table, long baseVersion, TableOptions.Builder builder)
       throws RpcException {
+    requireWritable(table);
     TableOptions options = validateOptions(builder);
     // A current command without effect also takes a version, which bars older, delayed ones.
     boolean isCurrent =
@@ -342,6 +344,7 @@ final class TableCommands {
     if (table == null ? metadata.isTableIdIssued(tableId) : table.getInfo().getDropped()) {
       return;
     }
+    requireNoStandby(getLiveTable(tableId));
     dropTable(getLiveTable(tableId));
   }
 
@@ -361,6 +364,22 @@ final class TableCommands {
     }
   }
 
+  /** A standby outlives its primary, so an operator must end their replication first. */
+  static void requireNoStandby(Table table) throws RpcException {
+    requireValid(
+        !ReplicationRoles.isSource(table.getInfo()),
+        "table '%s' has a standby; run 'replication delete' first"
+            .formatted(table.getInfo().getName()));
+  }
+
+  /** The options of a standby are those of its primary. */
+  static void requireWritable(Table table) throws RpcException {
+    if (ReplicationRoles.isReadOnly(table.getInfo())) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT, ReplicationRoles.describeReadOnly(table.getInfo()));
+    }
+  }
+
   void dropTable(Table table) {
     if (!table.isInSnapshot()) {
       markRelatedSnapshots(table);
@@ -375,6 +394,7 @@ final class TableCommands {
                     .clearColumnPrefixes()
                     .clearChangeStream()
                     .clearQuota()
+                    .clearReplication()
                     .clearUnpublished()
                     .setDropped(true)));
     List.copyOf(table.ranges).forEach(assigner::deleteRange);

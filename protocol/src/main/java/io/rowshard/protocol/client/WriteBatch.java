@@ -34,6 +34,17 @@ public final class WriteBatch {
     request.readerIndex(endOffset);
   }
 
+  /** Creates a batch of the valid {@code mutations}, which belong to no request. */
+  public WriteBatch(long rangeId, ByteBuf mutations) {
+    this.rangeId = rangeId;
+    epoch = 0;
+    firstEpoch = new RangeEpoch(rangeId, 0);
+    unknownSequences = LongArrays.EMPTY_ARRAY;
+    buffer = mutations;
+    offset = mutations.readerIndex();
+    endOffset = mutations.writerIndex();
+  }
+
   /** Creates an independent cursor at the position of {@code other}. */
   public WriteBatch(WriteBatch other) {
     rangeId = other.rangeId;

@@ -87,6 +87,14 @@ public final class ClusterNetwork implements Network {
   }
 
   /**
+   * Creates a client's network over the same transport, for the cluster {@code clusterId}, or for
+   * the one that answers first if that is empty.
+   */
+  public ClusterNetwork createForOtherCluster(String clusterId) {
+    return new ClusterNetwork(network, clusterId, true, List.of());
+  }
+
+  /**
    * Limits all connections to the grants of the client {@code name}. Call it before the first one.
    * A node that cannot enforce the limit refuses them.
    */

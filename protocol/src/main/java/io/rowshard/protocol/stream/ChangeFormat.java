@@ -4,7 +4,7 @@ package io.rowshard.protocol.stream;
  * The encoding of a change, in change files and in pages.
  *
  * <pre>
- * change:  position:u64  keyLength:u16  versionLength:u32  rowKey  version
+ * change:  position:u64  keyLength:u16  versionLength:u32  rowKey  version  [keyEntry]
  * version: flags:u8  timestampMillis:u64  cell*
  * cell:    (cellFlags | nameLength):u16  valueLength:u32  [timestampMillis:u64]
  *          [expiryTimestampMillis:u64]  name  value
@@ -14,6 +14,12 @@ package io.rowshard.protocol.stream;
  */
 public final class ChangeFormat {
   public static final int HEADER_BYTES = 14;
+
+  /**
+   * Added to the key length if the entry of an idempotency key follows, framed as in a redo record.
+   * The version is then empty if the row is unchanged. Only standbys receive such changes.
+   */
+  public static final int HAS_KEY_ENTRY = 0x8000;
 
   /** A version flag: the write deletes the row before it adds its cells. */
   public static final int DELETES_ROW = 1;

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.ChangePage;
 import io.rowshard.protocol.proto.ChangePage.Status;
 import io.rowshard.protocol.proto.ChangeSpan;
@@ -15,11 +16,13 @@ import io.rowshard.protocol.proto.ReadChangesRequest;
 import io.rowshard.protocol.proto.ReadChangesRequest.Mode;
 import io.rowshard.protocol.proto.ReadChangesRequest.RangeSpan;
 import io.rowshard.protocol.proto.ReadChangesResponse;
+import io.rowshard.protocol.proto.StatePage;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.protocol.stream.TickTerms;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.server.ServerContext;
 import io.rowshard.server.ServerMetrics;
@@ -29,6 +32,7 @@ import io.rowshard.server.range.Grants;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.range.ReplayPriority;
+import io.rowshard.server.standby.RangeProgresses;
 import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.storage.ChangeRead;
 import io.rowshard.storage.ChangeSource;
@@ -91,10 +95,16 @@ public final class ChangeService {
               .formatted(request.getByteLimit(), request.getModeValue()));
       return;
     }
+    if (request.getReplicationId() != 0
+        && !responder.getCaller().role().includes(PeerIdentity.Role.ADMIN)) {
+      responder.fail(
+          Code.PERMISSION_DENIED, "replication_id needs the certificate of a node or an admin");
+      return;
+    }
     long poolShareBytes = admission.getBudget().responses().getLimitBytes() / 8;
     long byteLimit = Longs.min(request.getByteLimit(), MAX_RESPONSE_BYTES, poolShareBytes);
     // A page's array can have twice its length.
-    long reservedBytes = 2 * byteLimit + request.getSerializedSize();
+    long reservedBytes = (hasCopyPoint(request) ? 4 : 2) * byteLimit + request.getSerializedSize();
     ClientAccount client = admission.getAccount(responder.getPeer());
     if (!admission.admitsResponse(client, reservedBytes)) {
       admission.refuseAsOverloaded(responder, "there is no memory for more changes");
@@ -104,6 +114,23 @@ public final class ChangeService {
     groups.holdForAllRecords(
         new Call(request, responder, byteLimit, () -> client.releaseResponse(reservedBytes)),
         loop.getMonotonicNanos() + MAX_GROUP_DELAY_NANOS);
+  }
+
+  private static boolean hasCopyPoint(ReadChangesRequest request) {
+    return request.getReplicationId() != 0
+        && request.getSpansCount() > 0
+        && request.getSpans(0).hasCopyPoint();
+  }
+
+  /** Within a generation of a replication, the primary's stream cannot change. */
+  private static boolean hasRequestedStream(TableInfo table, ReadChangesRequest request) {
+    if (request.getReplicationId() == 0) {
+      return table.hasChangeStream()
+          && table.getChangeStream().getStreamId() == request.getStreamId();
+    }
+    return ReplicationRoles.isSource(table)
+        && table.getReplication().getReplicationId() == request.getReplicationId()
+        && table.getReplication().getGeneration() == request.getGeneration();
   }
 
   /** A range has pending records until it is open, and another owner may follow its release. */
@@ -132,6 +159,9 @@ public final class ChangeService {
 
     private long remainingBytes;
 
+    /** The entries of the first span as of the closed position, if a standby has asked for them. */
+    private @Nullable CompletableFuture<StatePage> state;
+
     Call(
         ReadChangesRequest request,
         Responder<ReadChangesResponse> responder,
@@ -145,7 +175,20 @@ public final class ChangeService {
       response.setWatermarkMillis(clock.getTimestampMillis());
       for (RangeSpan span : request.getSpansList()) {
         Range range = ranges.find(span.getRangeId());
+        if (range != null && servesChanges(range) && ReplicationRoles.isStandby(range.getTable())) {
+          response.setWatermarkMillis(
+              Math.min(
+                  response.getWatermarkMillis(),
+                  RangeProgresses.describeRange(range).getWatermarkMillis()));
+        }
         sampledRanges.add(range != null && servesChanges(range) ? range : null);
+      }
+      Range copiedRange = hasCopyPoint(request) ? sampledRanges.get(0) : null;
+      if (copiedRange != null && hasRequestedStream(copiedRange.getTable(), request)) {
+        RangeSpan first = request.getSpans(0);
+        state =
+            requireNonNull(copiedRange.getStore().getChanges())
+                .readState(first.getSpan(), first.getCopyPoint(), (int) (byteLimit + 1) / 2);
       }
     }
 
@@ -167,9 +210,7 @@ public final class ChangeService {
 
     private void readSpans() {
       TableInfo table = map.getTable(request.getTableId());
-      if (table == null
-          || !table.hasChangeStream()
-          || table.getChangeStream().getStreamId() != request.getStreamId()) {
+      if (table == null || !hasRequestedStream(table, request)) {
         response.clear().setStreamMismatch(true);
         sendResponse();
         return;
@@ -198,7 +239,7 @@ public final class ChangeService {
         CompletableFuture<ChangePage.Builder> page =
             range == null || !servesChanges(range)
                 ? completedFuture(describeUnavailability(span.getRangeId()))
-                : readSpan(range, span.getSpan());
+                : readSpan(range, span).thenCompose(this::addState);
         boolean isAsynchronous = !page.isDone();
         loop.observe(
             page,
@@ -206,13 +247,29 @@ public final class ChangeService {
             failure ->
                 addPage(
                     createFailure(
-                        Status.UNAVAILABLE, "a change file is unreadable: " + failure.getMessage()),
+                        Status.UNAVAILABLE,
+                        (state != null && state.isCompletedExceptionally()
+                                ? "a run"
+                                : "a change file")
+                            + " is unreadable: "
+                            + failure.getMessage()),
                     isAsynchronous));
         if (isAsynchronous) {
           return;
         }
       }
       sendResponse();
+    }
+
+    private CompletableFuture<ChangePage.Builder> addState(ChangePage.Builder page) {
+      if (state == null || response.getPagesCount() > 0 || !page.getComplete()) {
+        return completedFuture(page);
+      }
+      return state.thenApply(
+          entries -> {
+            remainingBytes -= entries.getEntries().size();
+            return page.setState(entries);
+          });
     }
 
     private void addPage(ChangePage.Builder page, boolean resumesCall) {
@@ -238,7 +295,8 @@ public final class ChangeService {
       return createFailure(Status.UNAVAILABLE, range.describeUnavailability());
     }
 
-    private CompletableFuture<ChangePage.Builder> readSpan(Range range, ChangeSpan span) {
+    private CompletableFuture<ChangePage.Builder> readSpan(Range range, RangeSpan entry) {
+      ChangeSpan span = entry.getSpan();
       ChangeSource changes = requireNonNull(range.getStore().getChanges());
       long floorPosition = changes.getFloorPosition();
       long lossPosition = range.getLossBound().getPosition();
@@ -252,18 +310,35 @@ public final class ChangeService {
                 ? describeUnavailability(range.getId())
                 : createPage(range, position));
       }
+      boolean isStandby = request.getReplicationId() != 0;
+      boolean restarts = isStandby && entry.getRestarts();
       ChangePage.Builder gap = findGap(range, span, floorPosition);
-      if (gap != null) {
+      boolean isExpired = gap != null && gap.getStatus() == Status.EXPIRED;
+      // A standby may have the lost data, so it must learn of the loss before it copies again.
+      if (gap != null
+          && !(isExpired && isStandby && (restarts || span.getPosition() < lossPosition))) {
         return completedFuture(gap);
       }
       if (span.getPosition() < lossPosition
+          && !(restarts && span.getPosition() == 0)
           && !request.getAcknowledgedLossPositionsList().contains(lossPosition)) {
         return completedFuture(
             createFailure(Status.DATA_LOST, "an operator has accepted a loss of data in " + range)
                 .setPosition(lossPosition));
       }
+      if (restarts) {
+        return completedFuture(createPage(range, closedPosition).setComplete(true));
+      }
       long pageLimit = Math.min(remainingBytes, MAX_PAGE_BYTES);
-      ChangeRead read = new ChangeRead(span, closedPosition, pageLimit);
+      // A standby can stop at any change, and must know the term of that position.
+      long endPosition =
+          isStandby
+              ? Math.min(closedPosition, positions.getTerms().findNextTermStart(span.getPosition()))
+              : closedPosition;
+      ChangeRead read = new ChangeRead(span, endPosition, pageLimit);
+      if (isStandby) {
+        read.includeKeys();
+      }
       return changes
           .readChanges(read)
           .thenApply(
@@ -272,7 +347,7 @@ public final class ChangeService {
                 recordLag(range, read.getFirstTimestampMillis());
                 return createPage(range, read.getPosition())
                     .setChanges(read.getOutput())
-                    .setComplete(read.isComplete());
+                    .setComplete(read.isComplete() && endPosition == closedPosition);
               });
     }
 

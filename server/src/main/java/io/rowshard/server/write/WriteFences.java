@@ -9,6 +9,7 @@ import io.rowshard.protocol.client.CellCursor;
 import io.rowshard.protocol.client.CompoundMutation;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
+import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.ColumnFence;
 import io.rowshard.protocol.proto.TableInfo;
 import java.util.List;
@@ -16,12 +17,18 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses the mutations that a client validated for a version of the table that is now fenced. */
+/**
+ * Refuses the mutations of a read-only table, and those that a client validated for a version of
+ * the table that is now fenced.
+ */
 final class WriteFences {
   private WriteFences() {}
 
   /** Returns why {@code table} refuses {@code mutation}, which must be valid, or null. */
   static @Nullable String findDenial(TableInfo table, MutationView mutation) {
+    if (ReplicationRoles.isReadOnly(table) && mutation.getType() != MutationType.RESOLVE) {
+      return ReplicationRoles.describeReadOnly(table);
+    }
     long version = mutation.getTableVersion();
     if (version < table.getMinWriteVersion()) {
       return "table '%s' has been disabled".formatted(table.getName());

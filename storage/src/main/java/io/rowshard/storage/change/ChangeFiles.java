@@ -231,7 +231,8 @@ public final class ChangeFiles {
         for (;
             nextIndex < journal.getChangeCount() && block.getLength() < BLOCK_BYTES;
             nextIndex++) {
-          journal.appendChange(nextIndex, journal.sliceRowKey(nextIndex, view), block);
+          journal.appendChange(
+              nextIndex, journal.sliceRowKey(nextIndex, view), /* includesKey= */ true, block);
         }
         Sections.encode(block.slice(0, view), Codec.LZ4, section);
         chunk.writeBytes(section.getArray(), 0, section.getLength());

@@ -29,6 +29,11 @@ public final class ColumnSet {
     }
   }
 
+  /** Returns the set of {@code startColumn} and all higher columns. */
+  public static ColumnSet createFrom(ByteString startColumn) {
+    return new ColumnSet(List.of(startColumn));
+  }
+
   public boolean containsAll() {
     return bounds.length == 1 && bounds[0].length == 0;
   }

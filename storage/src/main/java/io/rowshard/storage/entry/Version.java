@@ -115,7 +115,7 @@ public final class Version {
   }
 
   /** Returns whether {@code version} is well framed, with only known cell flags. */
-  static boolean isValid(Slice version) {
+  public static boolean isValid(Slice version) {
     return isValid(version, CELL_FLAGS_MASK);
   }
 

@@ -1,8 +1,11 @@
 package io.rowshard.storage.memtable;
 
+import io.rowshard.protocol.stream.ChangeFormat;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.Slice;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -14,6 +17,10 @@ import java.util.Arrays;
  */
 public final class ChangeJournal {
   private static final int BYTES_PER_CHANGE = 2 * Long.BYTES + 2 * Integer.BYTES;
+  private static final int BYTES_PER_KEY_ENTRY = 64;
+
+  /** The version that a change stores under its idempotency key. */
+  private record KeyEntry(int keyId, long address, int length) {}
 
   private final Arena arena;
   private final KeyTable keys;
@@ -21,6 +28,9 @@ public final class ChangeJournal {
   private final LongArrayList addresses = new LongArrayList();
   private final IntArrayList lengths = new IntArrayList();
   private final IntArrayList keyIds = new IntArrayList();
+
+  /** By the index of the change. Not iterated. */
+  private final Int2ObjectMap<KeyEntry> keyEntries = new Int2ObjectOpenHashMap<>(0);
 
   ChangeJournal(Arena arena, KeyTable keys) {
     this.arena = arena;
@@ -40,8 +50,19 @@ public final class ChangeJournal {
     }
   }
 
+  /**
+   * Adds an idempotency key to the change at {@code position}, which need not have changed its row.
+   */
+  void addKeyEntry(long position, int keyId, long versionAddress, int versionLength) {
+    addChange(position, keyId, versionAddress, /* versionLength= */ 0);
+    if (position == getLastPosition()) {
+      keyEntries.put(getChangeCount() - 1, new KeyEntry(keyId, versionAddress, versionLength));
+    }
+  }
+
   long getHeapBytes() {
-    return (long) BYTES_PER_CHANGE * positions.elements().length;
+    return (long) BYTES_PER_CHANGE * positions.elements().length
+        + (long) BYTES_PER_KEY_ENTRY * keyEntries.size();
   }
 
   /** Returns at least 1. */
@@ -68,10 +89,23 @@ public final class ChangeJournal {
     return EntryKey.sliceRowKey(keys.sliceKey(keyIds.getInt(index), view), view);
   }
 
-  /** Appends a change in the {@link ChangeFormat}. {@code rowKey} is its {@link #sliceRowKey}. */
-  public void appendChange(int index, Slice rowKey, ByteBuilder target) {
+  /**
+   * Appends a change in the {@link ChangeFormat}, unless it has only an excluded idempotency key.
+   * {@code rowKey} is its {@link #sliceRowKey}.
+   */
+  public void appendChange(int index, Slice rowKey, boolean includesKey, ByteBuilder target) {
     int length = lengths.getInt(index);
-    target.appendLong(getPosition(index)).appendShort(rowKey.getLength()).appendInt(length);
+    KeyEntry keyEntry = includesKey ? keyEntries.get(index) : null;
+    if (length == 0 && keyEntry == null) {
+      return;
+    }
+    int flag = keyEntry == null ? 0 : ChangeFormat.HAS_KEY_ENTRY;
+    target.appendLong(getPosition(index)).appendShort(flag | rowKey.getLength()).appendInt(length);
     arena.copy(addresses.getLong(index), length, target.append(rowKey));
+    if (keyEntry != null) {
+      Slice key = keys.sliceKey(keyEntry.keyId, new Slice());
+      target.appendShort(key.getLength()).appendInt(keyEntry.length).append(key);
+      arena.copy(keyEntry.address, keyEntry.length, target);
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.rowshard.storage.memtable;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.rowshard.protocol.proto.SourceCursor;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.CellWindows;
@@ -85,6 +86,8 @@ public final class Memtable {
   private final Map<Long, CellWindows> windowsByAddress = new ConcurrentHashMap<>();
 
   private @Nullable ChangeJournal journal;
+  private @Nullable SourceSpans sourceSpans;
+  private boolean hasHashedKeys;
   private int referenceCount = 1;
   private long memoryBytes;
   private long heapBytes;
@@ -146,7 +149,32 @@ public final class Memtable {
     if (journal == null) {
       journal = new ChangeJournal(arena, keys);
     }
-    journal.addChange(position, id, versionAddress, version.getLength());
+    if (EntryKey.Namespace.of(key) == EntryKey.Namespace.ROW) {
+      journal.addChange(position, id, versionAddress, version.getLength());
+    } else {
+      journal.addKeyEntry(position, id, versionAddress, version.getLength());
+    }
+  }
+
+  /** Returns the progress that the memtable's entries add to a standby, or null. */
+  public @Nullable SourceSpans getSourceSpans() {
+    return sourceSpans;
+  }
+
+  public void addSourceCursor(SourceCursor update) {
+    if (sourceSpans == null) {
+      sourceSpans = new SourceSpans();
+    }
+    sourceSpans.addCursor(update);
+  }
+
+  /** Returns whether the memtable has a hashed key, which only a standby's copy adds. */
+  public boolean hasHashedKeys() {
+    return hasHashedKeys;
+  }
+
+  public void markHashedKeys() {
+    hasHashedKeys = true;
   }
 
   /** Returns the ID of {@code key}. */

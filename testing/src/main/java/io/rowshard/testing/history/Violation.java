@@ -74,6 +74,12 @@ public record Violation(Kind kind, String description) {
     WRONG_CHANGE("S1"),
     /** A change arrived after a watermark that covers its write. */
     EARLY_WATERMARK("S2"),
+    /** A standby or a promoted table has a row that its primary never had, or bills twice. */
+    WRONG_REPLICA("R1"),
+    /** A standby lacks a write from before its watermark, its loss window or its switchover. */
+    UNREPLICATED_WRITE("R2"),
+    /** A table took a write although it was not the primary. */
+    SPLIT_BRAIN("R3"),
     /** One step of an event loop did too much work. */
     LONG_STEP("I17");
 

@@ -13,6 +13,7 @@ import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.HistoryRecorder;
 import io.rowshard.testing.simulation.SimulatedClient.Role;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,18 +79,20 @@ final class FaultInjector {
     this.network = simulation.getNetwork();
     this.clients = clients;
     this.choices = new Choices(simulation.getRandom());
-    network.setFrameFilter(
-        (source, target, content) ->
-            recoveryFaults.mustHoldFrame(source, content)
-                    || captureFaults.tryHoldFrame(source, content)
-                ? Verdict.HOLD
-                : requireNonNullElseGet(
-                    tailFaults.chooseVerdict(source, target, content),
-                    () -> chooseVerdict(source, target, content.remaining())));
+    network.setFrameFilter(this::filterFrame);
     cluster.setDiskListener((machine, operation) -> countDiskOperation(machine));
     cluster.getMetadata().setTransitionListener(this::handleTransition);
     cluster.getMetadata().setFlushListener(this::countFlushCommit);
     cluster.getMetadata().setManifestListener(this::handleManifest);
+  }
+
+  Verdict filterFrame(SimulatedMachine source, SimulatedMachine target, ByteBuffer content) {
+    return recoveryFaults.mustHoldFrame(source, content)
+            || captureFaults.tryHoldFrame(source, content)
+        ? Verdict.HOLD
+        : requireNonNullElseGet(
+            tailFaults.chooseVerdict(source, target, content),
+            () -> chooseVerdict(source, target, content.remaining()));
   }
 
   int getFaultCount() {

@@ -25,10 +25,15 @@ public interface SeedRunner {
 
   /** Loads the product with {@code rewrites}, and with steps that take virtual time. */
   static SeedRunner create(List<Rewrite> rewrites) {
+    return create(ClusterSimulation.class, rewrites);
+  }
+
+  /** Like the other overload, for any class with the static method {@link #runSeed}. */
+  static SeedRunner create(Class<?> simulationClass, List<Rewrite> rewrites) {
     List<Class<?>> sharedClasses =
         List.of(SeedRunner.class, FaultType.class, Violation.class, ViolationError.class);
     Class<?> simulation =
-        new RewritingClassLoader(rewrites, sharedClasses).loadCopy(ClusterSimulation.class);
+        new RewritingClassLoader(rewrites, sharedClasses).loadCopy(simulationClass);
     try {
       MethodHandle runSeed =
           MethodHandles.publicLookup()
@@ -36,7 +41,7 @@ public interface SeedRunner {
       SeedRunner runner = MethodHandleProxies.asInterfaceInstance(SeedRunner.class, runSeed);
       return (seed, faultTypes) -> MeteredThread.runTask(() -> runner.runSeed(seed, faultTypes));
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot call ClusterSimulation.runSeed", e);
+      throw new LinkageError("cannot call runSeed of " + simulationClass, e);
     }
   }
 

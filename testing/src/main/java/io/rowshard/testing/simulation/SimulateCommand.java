@@ -70,6 +70,9 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Prints the nodes' logs and the faults, in virtual time.")
   private boolean isTracing;
 
+  @Option(names = "--standby", description = "Runs two clusters, one of them with a standby table.")
+  private boolean hasStandby;
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -100,7 +103,10 @@ public final class SimulateCommand implements Callable<Integer> {
           "--count=%d and --threads=%d must be at least 1".formatted(seedCount, threadCount));
     }
     configureLogging(isTracing);
-    SeedRunner runner = SeedRunner.create(bug == null ? List.of() : bug.createRewrites());
+    SeedRunner runner =
+        SeedRunner.create(
+            hasStandby ? StandbySimulation.class : ClusterSimulation.class,
+            bug == null ? List.of() : bug.createRewrites());
     long startNanos = System.nanoTime();
     ExecutorService pool =
         Executors.newFixedThreadPool(

@@ -59,6 +59,7 @@ final class SimulatedCluster {
 
   private final Simulation simulation;
   private final Settings settings;
+  private final String hostPrefix;
   private final Counts counts = new Counts();
   private CommittedMetadata metadata = new CommittedMetadata();
   private final SimulatedMetadataStore store;
@@ -74,11 +75,20 @@ final class SimulatedCluster {
 
   /** Starts the coordinators. */
   SimulatedCluster(Simulation simulation, Settings settings) {
+    this(simulation, settings, "");
+  }
+
+  /**
+   * Like the other overload, for one of several clusters, whose hosts start with {@code
+   * hostPrefix}.
+   */
+  SimulatedCluster(Simulation simulation, Settings settings, String hostPrefix) {
+    this.hostPrefix = hostPrefix;
     this.simulation = simulation;
     this.settings = settings;
     List<SimulatedMachine> machines =
         IntStream.range(0, COORDINATOR_COUNT)
-            .mapToObj(index -> simulation.addMachine("coordinator-" + index))
+            .mapToObj(index -> simulation.addMachine(hostPrefix + "coordinator-" + index))
             .toList();
     coordinatorAddresses =
         machines.stream().map(machine -> machine.getAddress(COORDINATOR_PORT)).toList();
@@ -102,7 +112,7 @@ final class SimulatedCluster {
   }
 
   private Node addServer(String rack, String machineName, String machineSetting) {
-    SimulatedMachine machine = simulation.addMachine("server-" + servers.size());
+    SimulatedMachine machine = simulation.addMachine(hostPrefix + "server-" + servers.size());
     ServerConfig.Builder builder =
         ServerConfig.builder(
                 machine.getAddress(CLIENT_PORT),

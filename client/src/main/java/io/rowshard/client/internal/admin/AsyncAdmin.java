@@ -273,6 +273,10 @@ public final class AsyncAdmin {
     return quotas;
   }
 
+  public AsyncReplications getReplications() {
+    return new AsyncReplications(this);
+  }
+
   public CompletableFuture<Void> dropTable(String table) {
     return changeTable(
         "dropTable",
@@ -740,8 +744,7 @@ public final class AsyncAdmin {
     return runOnFreshMap("getNodeMetrics", null, serverCalls::collectMetrics);
   }
 
-  private <T> CompletableFuture<T> runOperation(
-      String description, Consumer<Operation<T>> attempt) {
+  <T> CompletableFuture<T> runOperation(String description, Consumer<Operation<T>> attempt) {
     long deadlineNanos = operations.computeDeadlineNanos();
     return operations.submit(() -> operations.start(() -> description, deadlineNanos, attempt));
   }
@@ -787,8 +790,7 @@ public final class AsyncAdmin {
   }
 
   /** Asks the coordinator, because a server that is cut off from it has an old map. */
-  private void findTable(
-      Operation<?> operation, String table, Consumer<AdminResponse> continuation) {
+  void findTable(Operation<?> operation, String table, Consumer<AdminResponse> continuation) {
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request.getFindTableBuilder().setName(table);
     operation.await(callCoordinator(operation, request), continuation);
@@ -896,7 +898,7 @@ public final class AsyncAdmin {
   }
 
   /** Returns a non-zero identifier for the retries of one command. Call it on the event loop. */
-  private long createToken() {
+  long createToken() {
     return context.loop().getRandom().nextLong() | 1;
   }
 
@@ -1017,7 +1019,7 @@ public final class AsyncAdmin {
                         : failure));
   }
 
-  private CompletableFuture<AdminResponse> callCoordinator(
+  CompletableFuture<AdminResponse> callCoordinator(
       Operation<?> operation, AdminRequest.Builder request) {
     return serverCalls
         .callAnyServer(

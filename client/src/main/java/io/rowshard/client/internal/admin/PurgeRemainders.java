@@ -22,6 +22,8 @@ final class PurgeRemainders {
       holders.add(
           "the table's delete markers, which must hide delayed puts until %s,"
               .formatted(Instant.ofEpochMilli(status.getMarkersExpiryMillis())));
+    } else if (status.getStandbyIncomplete()) {
+      holders.add("the standby, where 'table purge' names the cause,");
     } else if (status.getPrecedesExpiry()) {
       holders.add(
           "the table, whose expiry has not caught up with the clocks since an outage (see 'rowshard confirm-time'),");

@@ -1,0 +1,123 @@
+package io.rowshard.client.internal.admin;
+
+import io.rowshard.client.ErrorCode;
+import io.rowshard.client.ReplicationStatus;
+import io.rowshard.client.ReplicationStatus.Role;
+import io.rowshard.client.internal.Operation;
+import io.rowshard.protocol.cluster.ReplicationRoles;
+import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.Replication;
+import io.rowshard.protocol.proto.ReplicationCommand;
+import io.rowshard.protocol.proto.ReplicationReport;
+import io.rowshard.runtime.Address;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The commands of {@link AsyncAdmin} on standby tables. Thread-safe. */
+public final class AsyncReplications {
+  private final AsyncAdmin admin;
+
+  AsyncReplications(AsyncAdmin admin) {
+    this.admin = admin;
+  }
+
+  public CompletableFuture<Void> createReplication(String table, String sourceServers) {
+    ReplicationCommand.Builder command = ReplicationCommand.newBuilder().setTableName(table);
+    ReplicationCommand.Create.Builder create = command.getCreateBuilder();
+    Address.parseList(sourceServers)
+        .forEach(address -> create.addSourceAddresses(address.toString()));
+    return admin.runOperation(
+        "createReplication of table=" + table,
+        operation -> {
+          if (create.getToken() == 0) {
+            create.setToken(admin.createToken());
+          }
+          sendCommand(operation, command, report -> null);
+        });
+  }
+
+  public CompletableFuture<Optional<ReplicationStatus>> getStatus(String table) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getReplicationCommandBuilder().setTableName(table).getDescribeBuilder();
+    return admin.runOperation(
+        "getReplicationStatus of table=" + table,
+        operation ->
+            operation.await(
+                admin.callCoordinator(operation, request).thenApply(AdminResponse::getReplication),
+                report -> {
+                  if (report.hasTable()) {
+                    operation.complete(
+                        report.getTable().hasReplication()
+                            ? Optional.of(convertReport(report))
+                            : Optional.empty());
+                  } else {
+                    operation.fail(ErrorCode.TABLE_NOT_FOUND, "the table does not exist");
+                  }
+                }));
+  }
+
+  /** Without {@code force}, this is a switchover. */
+  public CompletableFuture<ReplicationStatus> promoteStandby(String table, boolean force) {
+    ReplicationCommand.Builder command = ReplicationCommand.newBuilder().setTableName(table);
+    command.getPromoteBuilder().setForce(force);
+    return admin.runOperation(
+        (force ? "promoteStandby" : "switchOverToStandby") + " of table=" + table,
+        operation -> sendCommand(operation, command, AsyncReplications::convertReport));
+  }
+
+  public CompletableFuture<Void> deleteReplication(String table, boolean force) {
+    ReplicationCommand.Builder command = ReplicationCommand.newBuilder().setTableName(table);
+    command.getDeleteBuilder().setForce(force);
+    return admin.runOperation(
+        "deleteReplication of table=" + table,
+        operation -> sendCommand(operation, command, report -> null));
+  }
+
+  private <T extends @Nullable Object> void sendCommand(
+      Operation<T> operation,
+      ReplicationCommand.Builder command,
+      Function<ReplicationReport, T> converter) {
+    admin.findTable(
+        operation,
+        command.getTableName(),
+        found ->
+            operation.await(
+                admin.callCoordinator(
+                    operation,
+                    AdminRequest.newBuilder()
+                        .setReplicationCommand(command)
+                        .setBaseMapVersion(found.getMapVersion())),
+                response -> operation.complete(converter.apply(response.getReplication()))));
+  }
+
+  private static ReplicationStatus convertReport(ReplicationReport report) {
+    Replication replication = report.getTable().getReplication();
+    Role role =
+        switch (replication.getRole()) {
+          case PRIMARY -> Role.PRIMARY;
+          case DRAINING -> Role.DRAINING;
+          case FENCED -> Role.FENCED;
+          case SWITCHING, PROMOTING -> Role.PROMOTING;
+          case STANDBY, UNRECOGNIZED -> Role.STANDBY;
+        };
+    return new ReplicationStatus(
+        role,
+        replication.getGeneration(),
+        List.copyOf(replication.getPeerAddressesList()),
+        convertTime(report.getStandby().getWatermarkMillis()),
+        Duration.ofMillis(ReplicationRoles.computeLagMillis(report)),
+        report.getCopyingRangeCount(),
+        convertTime(replication.getLossWindowStartMillis()),
+        Optional.of(report.getProblem()).filter(problem -> !problem.isEmpty()));
+  }
+
+  private static Optional<Instant> convertTime(long millis) {
+    return millis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(millis));
+  }
+}

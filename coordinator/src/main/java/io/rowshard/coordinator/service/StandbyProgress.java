@@ -1,0 +1,134 @@
+package io.rowshard.coordinator.service;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.Replication;
+import io.rowshard.protocol.proto.StandbyProgressRequest;
+import io.rowshard.protocol.proto.StandbyProgressResponse.RangeProgress;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Collects the committed progress of a standby's ranges. It keeps each range's last answer, because
+ * in a large table some range is always moving.
+ */
+final class StandbyProgress {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /**
+   * The lowest values among the ranges. One without an answer has position 0 and the stored
+   * watermark.
+   */
+  record Summary(
+      int unknownCount, int copyingCount, long position, long watermarkMillis, String problem) {
+    boolean isComplete() {
+      return unknownCount == 0 && copyingCount == 0;
+    }
+  }
+
+  private record Answer(RangeProgress progress, int lossNumber) {}
+
+  private final EventLoop loop;
+  private final Table table;
+  private final Function<Address, RpcChannel> channelFactory;
+  private final Map<String, RpcChannel> channels = new LinkedHashMap<>();
+  private final Set<Server> askedServers = new HashSet<>();
+
+  /** By range ID. */
+  private final Map<Long, Answer> answers = new HashMap<>();
+
+  /** Each instance has only the answers to its own requests. */
+  StandbyProgress(EventLoop loop, Table table, Function<Address, RpcChannel> channelFactory) {
+    this.loop = loop;
+    this.table = table;
+    this.channelFactory = channelFactory;
+  }
+
+  /** Asks each owner that has answered its previous request. */
+  void askOwners() {
+    Map<Server, Map<Long, Integer>> lossNumbersByOwner = new LinkedHashMap<>();
+    Set<Long> rangeIds = new HashSet<>();
+    for (Range range : table.ranges) {
+      rangeIds.add(range.id);
+      lossNumbersByOwner
+          .computeIfAbsent(range.getOwner().server, unused -> new LinkedHashMap<>())
+          .put(range.id, range.getLossBound().getLossNumber());
+    }
+    answers.keySet().retainAll(rangeIds);
+    lossNumbersByOwner.forEach(this::askOwner);
+  }
+
+  private void askOwner(Server owner, Map<Long, Integer> lossNumbers) {
+    if (!askedServers.add(owner)) {
+      return;
+    }
+    Replication replication = table.getInfo().getReplication();
+    StandbyProgressRequest request =
+        StandbyProgressRequest.newBuilder()
+            .setReplicationId(replication.getReplicationId())
+            .setGeneration(replication.getGeneration())
+            .addAllRangeIds(lossNumbers.keySet())
+            .build();
+    loop.observe(
+        channels
+            .computeIfAbsent(
+                owner.info.getPeerAddress(),
+                address -> channelFactory.apply(Address.parse(address)))
+            .call(Methods.GET_STANDBY_PROGRESS, request, TIMEOUT_NANOS),
+        response -> {
+          askedServers.remove(owner);
+          for (RangeProgress progress : response.getRangesList()) {
+            answers.put(
+                progress.getRangeId(),
+                new Answer(progress, lossNumbers.getOrDefault(progress.getRangeId(), -1)));
+          }
+        },
+        failure -> askedServers.remove(owner));
+  }
+
+  Summary summarize() {
+    int unknownCount = 0;
+    int copyingCount = 0;
+    long position = Long.MAX_VALUE;
+    long watermarkMillis = Long.MAX_VALUE;
+    String problem = "";
+    for (Range range : table.ranges) {
+      Answer answer = answers.get(range.id);
+      boolean isKnown = answer != null && answer.lossNumber == range.getLossBound().getLossNumber();
+      RangeProgress progress =
+          answer != null && isKnown ? answer.progress : RangeProgress.getDefaultInstance();
+      unknownCount += isKnown ? 0 : 1;
+      copyingCount += progress.getCopying() ? 1 : 0;
+      position = Math.min(position, progress.getPosition());
+      watermarkMillis = Math.min(watermarkMillis, progress.getWatermarkMillis());
+      if (problem.isEmpty()) {
+        problem =
+            range.isOpen()
+                ? progress.getProblem()
+                : "range " + range.id + " of the standby is not open";
+      }
+    }
+    return new Summary(
+        unknownCount,
+        copyingCount,
+        position,
+        Math.max(watermarkMillis, table.record.getStandby().getWatermarkMillis()),
+        problem);
+  }
+
+  void close() {
+    List.copyOf(channels.values()).forEach(RpcChannel::disconnect);
+  }
+}

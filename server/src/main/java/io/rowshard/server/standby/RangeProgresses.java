@@ -1,0 +1,35 @@
+package io.rowshard.server.standby;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rowshard.protocol.proto.SourceProgress;
+import io.rowshard.protocol.proto.SourceSpan;
+import io.rowshard.protocol.proto.StandbyProgressResponse.RangeProgress;
+import io.rowshard.server.range.Range;
+import io.rowshard.storage.StandbySink;
+
+/** Reads the cursor of a readable range of a standby table. */
+public final class RangeProgresses {
+  private RangeProgresses() {}
+
+  static StandbySink getSink(Range range) {
+    return requireNonNull(range.getStore().getStandby());
+  }
+
+  /** Returns the lowest values among the spans. They include records that have not committed. */
+  public static RangeProgress.Builder describeRange(Range range) {
+    RangeProgress.Builder lowest =
+        RangeProgress.newBuilder()
+            .setRangeId(range.getId())
+            .setPosition(Long.MAX_VALUE)
+            .setWatermarkMillis(Long.MAX_VALUE);
+    for (SourceSpan span : range.listSourceSpans()) {
+      SourceProgress progress = span.getProgress();
+      lowest
+          .setPosition(Math.min(lowest.getPosition(), progress.getPosition()))
+          .setWatermarkMillis(Math.min(lowest.getWatermarkMillis(), progress.getWatermarkMillis()))
+          .setCopying(lowest.getCopying() || progress.hasCopyPoint());
+    }
+    return lowest;
+  }
+}

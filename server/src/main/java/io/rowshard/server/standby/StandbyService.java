@@ -1,0 +1,107 @@
+package io.rowshard.server.standby;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.rowshard.protocol.cluster.ReplicationRoles;
+import io.rowshard.protocol.proto.StandbyProgressRequest;
+import io.rowshard.protocol.proto.StandbyProgressResponse;
+import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.rpc.Responder;
+import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.server.ServerContext;
+import io.rowshard.server.admission.MemoryPool;
+import io.rowshard.server.range.Range;
+import io.rowshard.server.range.RangeTable;
+import io.rowshard.server.write.GroupCommitter;
+import io.rowshard.server.write.PageLogger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Runs a {@link TablePuller} for each standby table among one log's ranges, and reports their
+ * progress.
+ */
+public final class StandbyService {
+  private static final long MAX_GROUP_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  private final ServerContext context;
+  private final RangeTable ranges;
+  private final GroupCommitter groups;
+  private final PageLogger pages;
+  private final MemoryPool memory;
+  private final Map<Integer, TablePuller> pullersByTableId = new TreeMap<>();
+
+  public StandbyService(
+      ServerContext context, RangeTable ranges, GroupCommitter groups, PageLogger pages) {
+    this.context = context;
+    this.ranges = ranges;
+    this.groups = groups;
+    this.pages = pages;
+    // A standby's ranges get no write requests, whose memory the pages take instead.
+    memory = new MemoryPool(context.admission().getBudget().requests().getLimitBytes() / 2);
+  }
+
+  /** Call this at each tick. */
+  public void pollSources(List<Range> openRanges) {
+    Map<Integer, List<Range>> rangesByTableId = new TreeMap<>();
+    for (Range range : openRanges) {
+      if (ReplicationRoles.appliesChanges(range.getTable())) {
+        rangesByTableId.computeIfAbsent(range.getTableId(), unused -> new ArrayList<>()).add(range);
+      }
+    }
+    for (int tableId : List.copyOf(pullersByTableId.keySet())) {
+      if (!rangesByTableId.containsKey(tableId)
+          || !requireNonNull(pullersByTableId.get(tableId)).isCurrent()) {
+        requireNonNull(pullersByTableId.remove(tableId)).close();
+      }
+    }
+    rangesByTableId.forEach(
+        (tableId, tableRanges) ->
+            pullersByTableId
+                .computeIfAbsent(
+                    tableId,
+                    unused ->
+                        new TablePuller(context, tableRanges.get(0).getTable(), pages, memory))
+                .pollRanges(tableRanges));
+  }
+
+  public void handleProgress(
+      StandbyProgressRequest request, Responder<StandbyProgressResponse> responder) {
+    StandbyProgressResponse.Builder response = StandbyProgressResponse.newBuilder();
+    for (long rangeId : request.getRangeIdsList()) {
+      Range range = ranges.find(rangeId);
+      if (range != null && range.isReadable() && isRequestedStandby(range.getTable(), request)) {
+        TablePuller puller = pullersByTableId.get(range.getTableId());
+        response.addRanges(
+            RangeProgresses.describeRange(range)
+                .setProblem(puller == null ? "" : puller.findProblem(range)));
+      }
+    }
+    groups.holdForAllRecords(
+        new GroupCommitter.Waiter() {
+          @Override
+          public void onCommit() {
+            responder.respond(response.build());
+          }
+
+          @Override
+          public void onAbort() {
+            responder.fail(Code.WRONG_OWNER, "the server's log was closed");
+          }
+        },
+        context.loop().getMonotonicNanos() + MAX_GROUP_DELAY_NANOS);
+  }
+
+  private static boolean isRequestedStandby(TableInfo table, StandbyProgressRequest request) {
+    return ReplicationRoles.isStandby(table)
+        && table.getReplication().getReplicationId() == request.getReplicationId()
+        && table.getReplication().getGeneration() == request.getGeneration();
+  }
+
+  public void close() {
+    pullersByTableId.values().forEach(TablePuller::close);
+  }
+}

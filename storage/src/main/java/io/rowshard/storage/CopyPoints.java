@@ -1,0 +1,42 @@
+package io.rowshard.storage;
+
+import com.google.protobuf.ByteString;
+import io.rowshard.protocol.ByteStrings;
+import io.rowshard.protocol.proto.SourceProgress.CopyPoint;
+import io.rowshard.storage.entry.Bytes;
+import io.rowshard.storage.entry.EntryKey.Namespace;
+import io.rowshard.storage.entry.Slice;
+
+/** Operations on the point that a standby's copy has reached. */
+final class CopyPoints {
+  static final CopyPoint FIRST_ROW = create(Slice.of(Namespace.ROW.getLowerBound(Bytes.EMPTY)));
+  static final CopyPoint FIRST_IDEMPOTENCY_KEY =
+      create(Slice.of(Namespace.IDEMPOTENCY_KEY.getLowerBound(Bytes.EMPTY)));
+
+  private CopyPoints() {}
+
+  /** Returns the point before the entry with {@code key}. */
+  static CopyPoint create(Slice key) {
+    return CopyPoint.newBuilder()
+        .setEntryKey(ByteString.copyFrom(key.getArray(), key.getOffset(), key.getLength()))
+        .build();
+  }
+
+  static Slice sliceKey(CopyPoint point) {
+    return Slice.of(ByteStrings.getSharedArray(point.getEntryKey()));
+  }
+
+  static Namespace getNamespace(CopyPoint point) {
+    return point.getEntryKey().isEmpty() ? Namespace.ROW : Namespace.of(sliceKey(point));
+  }
+
+  /** Returns whether a part of the row with the entry key {@code key} precedes {@code point}. */
+  static boolean isWithinRow(CopyPoint point, Slice key) {
+    return !point.getColumn().isEmpty() && key.compare(sliceKey(point)) == 0;
+  }
+
+  /** Returns whether the entry with {@code key}, or a part of it, precedes {@code point}. */
+  static boolean hasReached(CopyPoint point, Slice key) {
+    return key.compare(sliceKey(point)) < 0 || isWithinRow(point, key);
+  }
+}

@@ -1,0 +1,50 @@
+package io.rowshard.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.proto.ChangePage;
+import io.rowshard.protocol.proto.SourceSpan;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Applies a primary's pages to one open range of its standby. Each redo record has entries and the
+ * cursor that they reach, so both survive together. Confined to the event loop.
+ */
+public interface StandbySink {
+  /** The remaining records of one page. */
+  interface Page extends AutoCloseable {
+    enum Status {
+      HAS_MORE,
+      /** Call {@link #startLoad}, and continue once that completes. */
+      NEEDS_LOAD,
+      /** The page is applied, or another page has advanced its keys. */
+      FINISHED
+    }
+
+    /**
+     * Applies the next part of the page, and appends at most one record to {@code redo}.
+     *
+     * @throws IOException if the page is malformed, in which case this part has no effect
+     */
+    Status applyNext(ByteBuf redo) throws IOException;
+
+    CompletableFuture<Void> startLoad();
+
+    @Override
+    void close();
+  }
+
+  /**
+   * Returns the progress of all the range's keys, which has not committed yet.
+   *
+   * @param lossNumber of the range's last accepted loss; another number starts a new copy
+   */
+  List<SourceSpan> listSpans(int lossNumber);
+
+  /** Makes the keys of {@code span} start a new copy, if they still have its progress. */
+  void restartCopy(SourceSpan span);
+
+  /** Starts to apply {@code page}, a successful answer for {@code span}. */
+  Page startPage(SourceSpan span, ChangePage page, long watermarkMillis);
+}
