@@ -151,8 +151,7 @@ final class StandbyWorkload {
         requireNonNullElse(observedCounts.get(site, row), 0));
   }
 
-  @CanIgnoreReturnValue
-  private int verifyRow(Site site, ReplicatedRow row, Optional<Row> found, int minCount) {
+  private void verifyRow(Site site, ReplicatedRow row, Optional<Row> found, int minCount) {
     int count = row.findWriteCount(found, minCount);
     int anyCount = row.findWriteCount(found, 0);
     checkInvariant(
@@ -167,12 +166,12 @@ final class StandbyWorkload {
         minCount);
     observedCounts.row(site).merge(row, count, Math::max);
     counts.increment("standby.verified_reads");
-    return count;
   }
 
   /** Requires every write that was saved before {@code watermarkMillis}, and returns the rows. */
   @CanIgnoreReturnValue
   List<Optional<Row>> verifyRows(Site site, long watermarkMillis) {
+    List<Integer> minCounts = rows.stream().map(row -> getMinCount(site, row, watermarkMillis)).toList();
     List<Optional<Row>> found =
         StandbySimulation.repeatCall(
             site,
@@ -182,9 +181,7 @@ final class StandbyWorkload {
                     Lists.transform(rows, row -> row.key),
                     ReadOptions.DEFAULT));
     for (int index = 0; index < rows.size(); index++) {
-      ReplicatedRow row = rows.get(index);
-      int count = verifyRow(site, row, found.get(index), getMinCount(site, row, watermarkMillis));
-      counts.add("standby.lost_writes", Math.max(0, row.countSavedBefore(Long.MAX_VALUE) - count));
+verifyRow(site, rows.get(index), found.get(index), minCounts.get(index));
     }
     return found;
   }
@@ -216,6 +213,7 @@ final class StandbyWorkload {
           step.mutation);
     }
     counts.add("standby.replayed_writes", steps.size());
+counts.add("standby.restored_writes", results.stream().filter(result -> !result.isDuplicate()).count());
     for (ReplicatedRow row : keyedRows) {
       verifyRow(
           site,
