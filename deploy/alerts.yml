@@ -158,6 +158,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses more than 65% of its file descriptors"
 
+      - alert: RowshardStandbyBehind
+        expr: rowshard_coordinator_replication_lag_seconds > 60 or rowshard_coordinator_replication_problems > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A standby table does not keep up with its primary"
+
       - alert: RowshardAuthorityExpiring
         expr: min by (job) (rowshard_authority_expiry_seconds) - time() < 90 * 24 * 3600
         labels: {severity: warning}

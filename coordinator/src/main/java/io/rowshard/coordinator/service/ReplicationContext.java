@@ -37,12 +37,14 @@ record ReplicationContext(
         .toList();
   }
 
-  /** Returns the addresses through which a peer reaches this cluster. A failover keeps them. */
+  /** Returns the addresses through which a peer reaches this cluster. They rarely change. */
   List<String> listAddresses() {
     return listActiveServers().stream()
-        .sorted(comparing(server -> server.id))
+        .sorted(
+            comparing((Server server) -> !server.info.getLive()).thenComparing(server -> server.id))
         .limit(MAX_ADDRESS_COUNT)
         .map(server -> server.info.getClientAddress())
+        .sorted()
         .toList();
   }
 

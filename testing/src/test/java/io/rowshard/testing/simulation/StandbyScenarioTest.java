@@ -1,0 +1,486 @@
+package io.rowshard.testing.simulation;
+
+import static io.rowshard.testing.simulation.Scenario.KEY;
+import static io.rowshard.testing.simulation.Scenario.TABLE;
+import static io.rowshard.testing.simulation.Scenario.createAppend;
+import static io.rowshard.testing.simulation.Scenario.createIncrement;
+import static io.rowshard.testing.simulation.Scenario.createPut;
+import static io.rowshard.testing.simulation.Scenario.toBytes;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rowshard.client.Change;
+import io.rowshard.client.Condition;
+import io.rowshard.client.Delete;
+import io.rowshard.client.Permission;
+import io.rowshard.client.Put;
+import io.rowshard.client.ReplicationStatus;
+import io.rowshard.client.ReplicationStatus.Role;
+import io.rowshard.client.Row;
+import io.rowshard.client.RowshardException;
+import io.rowshard.client.StartPosition;
+import io.rowshard.client.TableDescription;
+import io.rowshard.client.TableOptions;
+import io.rowshard.client.WriteException;
+import io.rowshard.client.WriteStatus;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.client.internal.admin.AsyncReplications;
+import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.segment.SegmentConfig;
+import io.rowshard.simulator.Simulation;
+import io.rowshard.testing.history.SecretSearch;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A {@link Scenario} as the primary, and a standby of four servers. Durations are virtual. */
+@ForEachSeed
+class StandbyScenarioTest {
+  private static final byte[] OTHER_KEY = toBytes("other");
+
+  private final Scenario primary;
+  private final Simulation simulation;
+  private final SimulatedCluster cluster;
+  private final ClientCore client;
+  private final AsyncAdmin admin;
+
+  StandbyScenarioTest(long seed) {
+    primary = new Scenario(seed);
+    simulation = primary.simulation;
+    SegmentConfig segments =
+        SegmentConfig.builder().segmentBytes(64 << 10).runChunkBytes(16 << 10).build();
+    cluster =
+        new SimulatedCluster(
+            simulation,
+            new SimulatedCluster.Settings(
+                coordinator -> coordinator.balancingEnabled(false),
+                server -> server.memoryBytes(8 << 20).segment(segments)),
+            "west-");
+    IntStream.range(0, 4).forEach(index -> cluster.addServer(""));
+    simulation.runUntil(() -> cluster.getServers().stream().allMatch(cluster::isReady));
+    client = cluster.addDefaultClient("west-client");
+    admin = client.getAdmin();
+  }
+
+  @Test
+  void standbyHasCellsTimestampsAndKeysAndRefusesWrites() {
+    primary.save(createIncrement(5).idempotencyKey(toBytes("copied")));
+    primary.save(createAppend("a"));
+    createStandby();
+    simulation.await(admin.flushTable(TABLE));
+    primary.save(createIncrement(2).idempotencyKey(toBytes("followed")));
+    primary.save(createAppend("b"));
+    awaitWatermark();
+
+    Row row = readStandby(KEY).orElseThrow();
+    assertThat(row).isEqualTo(primary.readRow());
+    assertThat(row.getTimestamps()).isEqualTo(primary.readRow().getTimestamps());
+    assertThat(row.getValue("list")).isEqualTo(toBytes("ab"));
+    WriteException refusal = primary.awaitFailure(client.write(createPut("refused")));
+    assertThat(refusal.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
+    assertThat(refusal)
+        .hasMessageContainingAll("read-only standby of the cluster at", "server-0:7400");
+    simulation.await(promoteStandby(/* force= */ false));
+    assertThat(
+            simulation
+                .await(client.write(createIncrement(5).idempotencyKey(toBytes("copied"))))
+                .getLong("count"))
+        .isEqualTo(5);
+    assertThat(
+            simulation
+                .await(client.write(createIncrement(2).idempotencyKey(toBytes("followed"))))
+                .isDuplicate())
+        .isTrue();
+    assertThat(readStandby(KEY).orElseThrow().getLong("count")).isEqualTo(7);
+  }
+
+  @Test
+  void streamReadersGetNoChangeForAnIdempotencyKeyAlone() {
+    createStandby();
+    ScenarioReader reader = new ScenarioReader(primary, StartPosition.LATEST);
+    ScenarioReader lateReader = new ScenarioReader(primary, StartPosition.LATEST);
+    primary.save(
+        createAppend("unmet")
+            .idempotencyKey(toBytes("first"))
+            .condition(Condition.isPresent("absent")));
+    primary.save(createIncrement(1).idempotencyKey(toBytes("second")));
+    assertThat(reader.catchUp().changes).hasSize(1);
+    primary.flushTable();
+    assertThat(lateReader.catchUp().changes)
+        .singleElement()
+        .extracting(Change::getPosition)
+        .isEqualTo(reader.changes.get(0).getPosition());
+  }
+
+  @Test
+  void creationNamesWhatIsWrongWithItsSource() {
+    AsyncReplications replications = admin.getReplications();
+    assertFailure(
+        replications.createReplication("absent", getAddress(primary.cluster)),
+        "has no table 'absent'");
+    assertFailure(replications.createReplication(TABLE, getAddress(cluster)), "is this cluster");
+    assertFailure(
+        replications.createReplication(TABLE, "server-0:7999"),
+        "the source at [server-0:7999] fails");
+    assertFailure(
+        primary.getAdmin().getReplications().createReplication(TABLE, getAddress(cluster)),
+        "already exists");
+    assertFailure(
+        primary.getAdmin().getReplications().promoteStandby(TABLE, /* force= */ true),
+        "has no replication");
+    assertThat(simulation.await(admin.listTables())).isEmpty();
+  }
+
+  @Test
+  void commandsThatWouldBreakTheReplicationAreRefused() {
+    createStandby();
+    assertFailure(primary.getAdmin().disableChangeStream(TABLE), "replication delete");
+    assertFailure(primary.getAdmin().dropTable(TABLE), "replication delete");
+    assertFailure(admin.alterTable(TABLE, TableOptions.DEFAULT), "read-only standby");
+    assertFailure(admin.grant(TABLE, "worker", Set.of(Permission.READ)), "read-only standby");
+    assertFailure(admin.getReplications().deleteReplication(TABLE, /* force= */ false), "--force");
+  }
+
+  @Test
+  void primaryForgetsADroppedStandby() {
+    createStandby();
+    simulation.await(admin.dropTable(TABLE));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(simulation.await(primary.getAdmin().getReplications().getStatus(TABLE))).isEmpty();
+    simulation.await(primary.getAdmin().dropTable(TABLE));
+  }
+
+  @Test
+  void standbyGetsNoWriteAfterThePrimaryHasDeletedTheReplication() {
+    createStandby();
+    simulation.await(
+        primary.getAdmin().getReplications().deleteReplication(TABLE, /* force= */ false));
+    primary.save(createPut("private"));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(readStandbyValue()).isEqualTo("first");
+    assertThat(getStatus().problem().orElseThrow()).contains("has deleted the replication");
+    simulation.await(admin.getReplications().deleteReplication(TABLE, /* force= */ true));
+    simulation.await(client.write(createPut("independent")));
+  }
+
+  /** As in KUDU-3800. */
+  @Test
+  void copyAfterTheRetentionRemovesARowThatWasDeletedMeanwhile() {
+    simulation.await(primary.getAdmin().enableChangeStream(TABLE, Duration.ofSeconds(5)));
+    primary.save(new Put(TABLE, OTHER_KEY).add("value", toBytes("replicated")));
+    createStandby();
+    partitionSites();
+    primary.save(new Put(TABLE, OTHER_KEY).add("value", toBytes("inserted again")));
+    primary.save(new Delete(TABLE, OTHER_KEY));
+    primary.save(createIncrement(1).idempotencyKey(KEY));
+    primary.flushTable();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(readStandby(OTHER_KEY)).isPresent();
+    primary.network.heal();
+    awaitWatermark();
+
+    assertThat(cluster.collectCounts().get("rowshard.server.standby.resyncs")).isPositive();
+    assertThat(readStandby(OTHER_KEY)).isEmpty();
+    simulation.await(promoteStandby(/* force= */ true));
+    assertThat(simulation.await(client.write(createIncrement(1).idempotencyKey(KEY))).isDuplicate())
+        .isTrue();
+  }
+
+  /** As in cockroachdb/cockroach#168256. */
+  @Test
+  void rangeThatIsBeingCopiedIsNeitherReadNorPromoted() {
+    cluster
+        .getServers()
+        .forEach(
+            server -> primary.network.block(server.getMachine(), primary.getOwner().getMachine()));
+    simulation.await(admin.getReplications().createReplication(TABLE, getAddress(primary.cluster)));
+
+    assertFailure(promoteStandby(/* force= */ true), "1 ranges of the standby are being copied");
+    assertFailure(client.get(TABLE, KEY), "is being copied from its primary");
+    primary.network.heal();
+    awaitWatermark();
+    assertThat(readStandbyValue()).isEqualTo("first");
+  }
+
+  @Test
+  void optionsAndGrantsAreMirroredAndCellsExpire() {
+    createStandby();
+    simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofSeconds(30))));
+    simulation.await(primary.getAdmin().grant(TABLE, "worker", Set.of(Permission.READ)));
+    awaitWatermark();
+    TableDescription expected = simulation.await(primary.getAdmin().listTables()).get(0);
+    TableDescription actual = simulation.await(admin.listTables()).get(0);
+
+    assertThat(actual.options()).isEqualTo(expected.options());
+    assertThat(actual.grants()).isEqualTo(expected.grants()).containsKey("worker");
+    assertThat(readStandby(KEY)).isPresent();
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(readStandby(KEY)).isEmpty();
+  }
+
+  @Test
+  void standbyKeepsCellsWhoseLifetimeWasProlongedDuringAnOutage() {
+    simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofSeconds(30))));
+    createStandby();
+    simulation.await(admin.flushTable(TABLE));
+    partitionSites();
+    simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofHours(1))));
+    simulation.runFor(Duration.ofMinutes(2));
+    simulation.await(admin.flushTable(TABLE));
+    primary.network.heal();
+    awaitWatermark();
+
+    assertThat(readStandbyValue()).isEqualTo("first");
+  }
+
+  @Test
+  void appendToACellThatHasExpiredOnTheStandbyIsCopied() {
+    simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofSeconds(20))));
+    createStandby();
+    primary.save(createAppend("a"));
+    awaitWatermark();
+    partitionSites();
+    for (int count = 0; count < 3; count++) {
+      simulation.runFor(Duration.ofSeconds(8));
+      primary.save(createAppend("b"));
+    }
+    primary.network.heal();
+    awaitWatermark();
+
+    assertThat(readStandby(KEY).orElseThrow().getValue("list")).isEqualTo(toBytes("abbb"));
+  }
+
+  @Test
+  void purgeOfThePrimaryWaitsUntilTheStandbyHasErasedTheData() {
+    primary.save(new Put(TABLE, OTHER_KEY).add("value", SecretSearch.createSecret(1)));
+    createStandby();
+    simulation.await(admin.flushTable(TABLE));
+    partitionSites();
+    primary.save(new Delete(TABLE, OTHER_KEY));
+    simulation.await(primary.getAdmin().startPurge(TABLE));
+    assertFailure(
+        primary.getAdmin().finishPurge(TABLE, progress -> {}), "the standby has not purged");
+    assertThat(cluster.findSecrets().values()).contains(1);
+    primary.network.heal();
+    awaitWatermark();
+    simulation.await(primary.getAdmin().finishPurge(TABLE, progress -> {}));
+
+    assertThat(cluster.findSecrets().values()).isEmpty();
+    assertThat(readStandbyValue()).isEqualTo("first");
+  }
+
+  @Test
+  void purgeIsIncompleteWhileASnapshotOfTheStandbyHasTheData() {
+    createStandby();
+    simulation.await(admin.createSnapshot("monday", List.of(TABLE)));
+    simulation.await(primary.getAdmin().startPurge(TABLE));
+    assertFailure(primary.getAdmin().finishPurge(TABLE, progress -> {}), "the standby, where");
+    simulation.await(admin.restoreSnapshot("monday", TABLE, "restored"));
+    simulation.await(client.write(new Put("restored", KEY).add("value", KEY)));
+    simulation.await(admin.deleteSnapshot("monday"));
+    simulation.runFor(Duration.ofSeconds(45));
+    simulation.await(primary.getAdmin().finishPurge(TABLE, progress -> {}));
+  }
+
+  @Test
+  void standbyKeepsItsRowsAfterThePrimaryHasAcceptedTheirLoss() {
+    simulation.await(primary.getAdmin().enableChangeStream(TABLE, Duration.ofSeconds(5)));
+    createStandby();
+    partitionSites();
+    primary.save(new Put(TABLE, OTHER_KEY).add("value", KEY));
+    loseRuns(primary.cluster, primary.getAdmin());
+    simulation.runFor(Duration.ofSeconds(20)); // The cursor expires too.
+    primary.network.heal();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(getStatus().problem().orElseThrow()).contains("accepted a loss");
+    assertFailure(promoteStandby(/* force= */ false), "accepted a loss");
+    simulation.await(promoteStandby(/* force= */ true));
+    assertThat(readStandbyValue()).isEqualTo("first");
+  }
+
+  @Test
+  void standbyKeepsItsRowsAfterARollbackOfThePrimary() {
+    createStandby();
+    Runnable rollback = primary.cluster.prepareRollback();
+    simulation.runFor(Duration.ofSeconds(5));
+    primary.save(createPut("lost by the primary"));
+    awaitWatermark();
+    rollback.run();
+    simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(getStatus().problem().orElseThrow()).contains("rolled back");
+    assertThat(readStandbyValue()).isEqualTo("lost by the primary");
+  }
+
+  @Test
+  void lossOnTheStandbyIsCopiedAgain() {
+    createStandby();
+    loseRuns(cluster, admin);
+    awaitWatermark();
+
+    assertThat(readStandbyValue()).isEqualTo("first");
+  }
+
+  @Test
+  void cursorSurvivesSplitsAndFailoversOfBothSidesWithoutACopy() {
+    createStandby();
+    simulation.await(admin.splitRange(TABLE, toBytes("p")));
+    simulation.await(primary.startSplit());
+    primary.save(createAppend("a"));
+    awaitWatermark();
+    primary.crashOwner();
+    partitionSites();
+    cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    cluster.getNodes().forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(getStatus().copyingRangeCount()).isZero();
+    assertThat(readStandby(KEY).orElseThrow().getValue("list")).isEqualTo(toBytes("a"));
+  }
+
+  @Test
+  void primaryResumesWhenTheStandbyCannotCatchUp() {
+    createStandby();
+    cluster
+        .getServers()
+        .forEach(
+            server -> primary.network.block(server.getMachine(), primary.getOwner().getMachine()));
+    primary.save(createPut("unreplicated"));
+    CompletableFuture<ReplicationStatus> switchover = promoteStandby(/* force= */ false);
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(primary.awaitFailure(primary.client.write(createPut("refused"))))
+        .hasMessageContaining("is switching over");
+    assertFailure(switchover, "the standby");
+    simulation.runFor(Duration.ofSeconds(5));
+
+    primary.save(createPut("resumed"));
+    assertThat(getStatus().role()).isEqualTo(Role.STANDBY);
+  }
+
+  @Test
+  void formerPrimaryIsFencedAndRejoinsWithItsLostWritesInASnapshot() {
+    createStandby();
+    partitionSites();
+    primary.save(createPut("unreplicated"));
+    simulation.runFor(Duration.ofSeconds(4));
+    assertFailure(promoteStandby(/* force= */ false), "promote --force");
+    Instant windowStart =
+        simulation.await(promoteStandby(/* force= */ true)).lossWindowStart().orElseThrow();
+    assertThat(primary.readRow().getTimestamp("value"))
+        .isBetween(windowStart.toEpochMilli(), windowStart.toEpochMilli() + 2_000);
+    assertFailure(
+        admin.getReplications().deleteReplication(TABLE, /* force= */ false),
+        "not known to be fenced");
+    simulation.await(client.write(createPut("promoted")));
+    primary.network.heal();
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(primary.awaitFailure(primary.client.write(createPut("refused"))))
+        .hasMessageContaining("is fenced");
+
+    AsyncAdmin former = primary.getAdmin();
+    simulation.await(former.createSnapshot("fenced", List.of(TABLE)));
+    simulation.await(former.dropTable(TABLE));
+    simulation.await(former.getReplications().createReplication(TABLE, getAddress(cluster)));
+    assertThat(primary.readText("value")).isEqualTo("promoted");
+    simulation.await(former.restoreSnapshot("fenced", TABLE, "lost"));
+    assertThat(simulation.await(primary.observer.get("lost", KEY)).orElseThrow().getValue("value"))
+        .isEqualTo(toBytes("unreplicated"));
+  }
+
+  @Test
+  void consumerContinuesOnTheFormerPrimaryAfterASwitchover() {
+    createStandby();
+    ScenarioReader reader = new ScenarioReader(primary, StartPosition.FULL_COPY).catchUp();
+    primary.save(createPut("east"));
+    primary.save(createAppend("a"));
+    simulation.await(promoteStandby(/* force= */ false));
+    simulation.await(client.write(createPut("west")));
+    simulation.await(client.write(createAppend("b")));
+    long savedMillis = primary.observerProcess.getWallClockMillis();
+    while (reader.pollOnce(Duration.ofMillis(100)).watermarkMillis() <= savedMillis) {
+      assertThat(primary.observerProcess.getWallClockMillis()).isLessThan(savedMillis + 10_000);
+    }
+
+    assertThat(reader.listValues()).containsExactly("first", "east", "west");
+    assertThat(reader.foldRows().values()).containsExactly(readStandby(KEY).orElseThrow());
+  }
+
+  private static TableOptions createOptions(Duration timeToLive) {
+    return new TableOptions(timeToLive, TableOptions.DEFAULT.idempotencyKeyRetention());
+  }
+
+  private static String getAddress(SimulatedCluster site) {
+    return SimulatedCluster.getClientAddress(site.getServers().get(0));
+  }
+
+  private void createStandby() {
+    simulation.await(admin.getReplications().createReplication(TABLE, getAddress(primary.cluster)));
+    awaitWatermark();
+  }
+
+  private ReplicationStatus getStatus() {
+    return simulation.await(admin.getReplications().getStatus(TABLE)).orElseThrow();
+  }
+
+  /** Waits until the standby has all earlier writes. */
+  private void awaitWatermark() {
+    Instant start = Instant.ofEpochMilli(primary.observerProcess.getWallClockMillis());
+    cluster.waitUntilAbsent(
+        () ->
+            Optional.of(getStatus())
+                .filter(status -> !status.watermark().orElse(start).isAfter(start))
+                .map(String::valueOf)
+                .orElse(null),
+        Duration.ofSeconds(30));
+  }
+
+  private CompletableFuture<ReplicationStatus> promoteStandby(boolean force) {
+    return admin.getReplications().promoteStandby(TABLE, force);
+  }
+
+  private Optional<Row> readStandby(byte[] key) {
+    return simulation.await(client.get(TABLE, key));
+  }
+
+  private String readStandbyValue() {
+    return new String(readStandby(KEY).orElseThrow().getValue("value"), UTF_8);
+  }
+
+  private void partitionSites() {
+    primary.network.partition(
+        simulation.getMachines().stream()
+            .filter(machine -> machine.getHost().startsWith("west-"))
+            .toList());
+  }
+
+  private void loseRuns(SimulatedCluster site, AsyncAdmin siteAdmin) {
+    simulation.await(siteAdmin.flushTable(TABLE));
+    simulation.runFor(Duration.ofSeconds(2));
+    Set<Long> fileIds =
+        site.getMetadata().getRanges().stream()
+            .flatMap(range -> Manifests.listRunFiles(range.getManifest()).stream())
+            .map(FileInfo::getFileId)
+            .collect(toSet());
+    site.getServers().forEach(server -> ReplicaFiles.deleteReplicas(server.getMachine(), fileIds));
+    simulation.await(siteAdmin.acceptDataLoss(simulation.await(siteAdmin.findDataLoss())));
+  }
+
+  private void assertFailure(CompletableFuture<?> call, String expectedText) {
+    assertThatThrownBy(() -> simulation.await(call, Duration.ofMinutes(5)))
+        .cause()
+        .isInstanceOf(RowshardException.class)
+        .hasMessageContaining(expectedText);
+  }
+}
