@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rowshard.protocol.Limits;
@@ -33,6 +32,7 @@ import io.rowshard.storage.run.Run;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -112,11 +112,10 @@ final class StateScan {
     byte[] endKey =
         namespace.getUpperBound(namespace == Namespace.ROW ? this.endRowKey : Bytes.EMPTY);
     byte[] lowerBound =
-        Comparators.max(
-            namespace.getLowerBound(this.startRowKey),
-            start.getEntryKey().toByteArray(),
+        Collections.max(
+            List.of(namespace.getLowerBound(this.startRowKey), start.getEntryKey().toByteArray()),
             Arrays::compareUnsigned);
-    byte[] startKey = Comparators.min(lowerBound, endKey, Arrays::compareUnsigned);
+    byte[] startKey = Collections.min(List.of(lowerBound, endKey), Arrays::compareUnsigned);
     Cutoffs cutoffs = state.clock.readRetentionCutoffs();
     cutoffMillis = cutoffs.getCutoffMillis(namespace);
     StorageConfig config = state.engine.config();
