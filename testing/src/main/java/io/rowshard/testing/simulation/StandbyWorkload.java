@@ -171,7 +171,8 @@ final class StandbyWorkload {
   /** Requires every write that was saved before {@code watermarkMillis}, and returns the rows. */
   @CanIgnoreReturnValue
   List<Optional<Row>> verifyRows(Site site, long watermarkMillis) {
-    List<Integer> minCounts = rows.stream().map(row -> getMinCount(site, row, watermarkMillis)).toList();
+    List<Integer> minCounts =
+        rows.stream().map(row -> getMinCount(site, row, watermarkMillis)).toList();
     List<Optional<Row>> found =
         StandbySimulation.repeatCall(
             site,
@@ -181,7 +182,7 @@ final class StandbyWorkload {
                     Lists.transform(rows, row -> row.key),
                     ReadOptions.DEFAULT));
     for (int index = 0; index < rows.size(); index++) {
-verifyRow(site, rows.get(index), found.get(index), minCounts.get(index));
+      verifyRow(site, rows.get(index), found.get(index), minCounts.get(index));
     }
     return found;
   }
@@ -213,7 +214,9 @@ verifyRow(site, rows.get(index), found.get(index), minCounts.get(index));
           step.mutation);
     }
     counts.add("standby.replayed_writes", steps.size());
-counts.add("standby.restored_writes", results.stream().filter(result -> !result.isDuplicate()).count());
+    counts.add(
+        "standby.restored_writes",
+        results.stream().filter(result -> !result.isDuplicate()).count());
     for (ReplicatedRow row : keyedRows) {
       verifyRow(
           site,
