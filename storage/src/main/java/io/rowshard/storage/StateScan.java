@@ -242,7 +242,8 @@ final class StateScan {
   /** Returns null if the entry has ended. An idempotency key's is never divided. */
   private @Nullable Step addFragment(FragmentMerger entry) throws IOException {
     int fragmentBytes = namespace == Namespace.ROW ? byteLimit : Limits.MAX_MUTATION_BYTES;
-    Status status = entry.mergeCells(fragmentBytes, (long) EXAMINED_BYTES_FACTOR * fragmentBytes);
+    // A limit on the input could end each page before the same large cell.
+    Status status = entry.mergeCells(fragmentBytes, /* maxExaminedBytes= */ Long.MAX_VALUE);
     if (status == Status.NEEDS_FETCH) {
       return Step.NEEDS_FETCH;
     }

@@ -137,6 +137,16 @@ class StandbyPageTest {
   }
 
   @Test
+  void eachPageCopiesACellThatFarExceedsItsLimit() throws IOException {
+    primary.apply(TestMutation.put("row", "first", "x".repeat(10_000)));
+    primary.apply(TestMutation.put("row", "second", "y".repeat(10_000)));
+    applyPage(readPage(10));
+    applyPage(readPage(10));
+
+    assertThat(standby.get("row")).isEqualTo(primary.get("row"));
+  }
+
+  @Test
   void replaysStoredRecords() {
     standby.simulation.await(
         standby.store.replay(

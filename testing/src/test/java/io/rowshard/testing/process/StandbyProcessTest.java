@@ -63,7 +63,7 @@ final class StandbyProcessTest {
       westClient.admin().createReplication(TABLE, east.getBootstrapServers());
       writeEventsUntil(eastClient, () -> getWatermark(westClient).isPresent());
       eastClient.write(createLargePut(4)).join();
-      Row largeRow = eastClient.get(TABLE, LARGE_KEY).join().orElseThrow();
+      Row largeRow = eastClient.get(TABLE, LARGE_KEY).orElseThrow();
       Instant start = Instant.now();
       writeEventsUntil(eastClient, () -> getWatermark(westClient).orElseThrow().isAfter(start));
       writeEvents(eastClient);
@@ -90,14 +90,10 @@ final class StandbyProcessTest {
           .allMatch(event -> replays.get(event).join().isDuplicate());
       for (int counter = 0; counter < COUNTER_COUNT; counter++) {
         assertThat(
-                westClient
-                    .get(TABLE, toBytes("counter-" + counter))
-                    .join()
-                    .orElseThrow()
-                    .getLong("count"))
+                westClient.get(TABLE, toBytes("counter-" + counter)).orElseThrow().getLong("count"))
             .isEqualTo(eventCount / COUNTER_COUNT);
       }
-      assertThat(westClient.get(TABLE, LARGE_KEY).join().orElseThrow().equals(largeRow))
+      assertThat(westClient.get(TABLE, LARGE_KEY).orElseThrow().equals(largeRow))
           .as("the large row is equal")
           .isTrue();
       west.checkNoProcessFailed();
