@@ -58,6 +58,7 @@ Add each new design entry or measurement to the index below.
 
 ### Storage
 
+- [Flushes, merges and their files: what is left to save](design/storage/background-cpu.md)
 - [Cell timestamps, conditions and row mutations](design/storage/cell-timestamps.md)
 - [Loading cold counters](design/storage/cold-counters.md)
 - [Cold gets and scans during ingest](design/storage/cold-reads.md)

@@ -1,0 +1,106 @@
+# Flushes, merges and their files: what is left to save
+
+## Problem
+
+The aim was 1.5 times the rows per CPU second of `1a56ca9f` in the equilibrium shape, and 18,000 at day 30. Background work was the larger half of the gap.
+**The changes here gain 4 to 10% in that shape, and reach neither aim.**
+
+All figures are from three servers at 20,000 rows/s, on a 32-core Xeon guest with a load average of 20 to 90. Only clusters that ran at the same time are compared.
+Single functions are from async-profiler with kernel stacks, over 26 s.
+
+| Part of `ae2e0066`, µs per row | Equilibrium | New cluster | Limit | What the limit counts |
+|---|---|---|---|---|
+| Flush threads | 6.1 | 4.1 | 1.8 | LZ4, and one copy from memory |
+| Merge threads | 6.4 | 0 | 3.6 | zstd, decoding and one copy |
+| Replica and deletion threads | 8.3 | 3.0 | 2 | Checksums and writes of the bytes, three times |
+| Event loop: checkpoints, transfers and estimates | 10.5 | 3.3 | 2 | Sending and receiving the bytes twice |
+| Reads of runs, mostly for scans | 6.7 | 1.5 | 2 | The system call and the decoding |
+| The whole server side | 101 | 71 | | |
+
+The limits are estimates from the same profiles. Nearly all that exceeds them is paid for each file, and the equilibrium shape has three times the files of production.
+Commits cost the coordinator's loop 0.2 µs, and its ZooKeeper about 1.5.
+
+## Changes, each by itself
+
+They change different functions, which the profile separates. Each line is one pair.
+
+| Change | Where | Before | After |
+|---|---|---|---|
+| Holders keep recently used run files open, also while they are recycled | Opening and closing | 1.52 | 0.15 |
+| Checkpoints have varints (format 4) | LZ4 in flushes | 2.48 | 1.88 |
+| | KB per flush | 169 | 158 |
+| A session's slot has the index of its outcomes, instead of a map | Creating checkpoints | 1.86 | **2.19** |
+| The encoding of unchanged outcomes is cached; from the next run | The same | 2.19 | 0.64 |
+| Key gaps are in flat arrays, and selected by a histogram instead of a heap | `KeyIntervalBuilder` | 0.75 | 0.42 |
+| Sampled items are in parallel arrays | `GarbageSampleBuilder` | 1.21 | 0.93 |
+| One bit filter compares a new sample with all older ones | `RunEstimator` | 0.90 | 0.64 |
+
+Together, `01598700` against its parent `6eb61119`, in three simultaneous pairs without a profiler:
+
+| Figure | Before | After |
+|---|---|---|
+| Rows per server CPU second | 14,402; 14,392; 15,931 | 15,039; 15,764; 17,156 |
+| Write p99 on the overloaded machine, ms | 46; 177; 387 | 39; 202; 190 |
+| MB on a server, with its logs | 468; 468; 468 | 467; 474; 463 |
+
+## Wrong guesses
+
+- **The index of outcomes made checkpoints slower.** The map had visited sessions in the order of their allocation, which the CPU prefetches. A session's outcome is five dependent
+  loads, so the remedy was not to touch those objects at all.
+- **Open files first expired after ten idle seconds.** The simulation's check for leaked files needs an instant without any, and 3 of 80 seeds had none. A holder now closes
+  them all after a second in which none was reused. That is simpler, but the pairs above precede it.
+- **An open file hides its deletion by another program** until the rename after an upload. The holder then copies the upload to a new file.
+- **Flushing five ranges at once**, to share warm caches and wake-ups, seemed to save 5%. But the prototype also flushed a quarter less often, which explains that gain.
+
+## Not built
+
+| Option | Estimate from the profile | Why not |
+|---|---|---|
+| One file for the flushes of several ranges | 6 µs in the equilibrium shape, 3 in production | A file would have referrers that commit, merge and move independently. One range could release it before another has committed its reference, an idle range would pin the others' bytes, and each repair or move would copy them all. Young runs would take twice the space. |
+| Counting `max-log-size` in compressed bytes, or flushing a range at most once for each commit | Over 12% in the equilibrium shape, and nothing in production | Either only undoes the benchmark's scaling. In production, memory and the replay limit a flush's size. |
+| Larger default flushes | 3% | A recovery is linear in the unflushed bytes, and counters are at their target. |
+| Staggering flushes | Nothing | Memtables are already half full on average. |
+| Checkpoints that hold only the changes since a base | 1 µs more | A recovery would read two runs, and merges would have to carry the base. |
+| Keeping a young run under its `recycled` name | 1.4 µs in the equilibrium shape | In production a flush lives for 12 minutes, so it would be renamed anyway. |
+| Copying whole partitions in a second merge, without decoding | 1.7 µs at day 30 | Partitions would have to end with each device, which makes directories six times as large. |
+
+## Day 30
+
+The model and its constants are unchanged. `01598700`, which also has datagrams, ran beside `1a56ca9f` once at the fleet shape, and once with flushes of production size
+(`max-log-size=8704KiB`, ten ranges per server, 80 s to live).
+
+| | `1a56ca9f` | `01598700` |
+|---|---|---|
+| New cluster, rows per CPU second | 17,112 | 18,060 |
+| `bench model` at that rate | 13,920 | 14,692 |
+| Merge threads, µs per row | 7.6 | 6.2 |
+| Files: replica threads and the event loop | 14.6 | 10.1 |
+| Reads of runs | 5.4 | 4.9 |
+| The model with its merges, files and reads scaled by those ratios | 13,920 | **15,300** |
+| Rows per CPU second of that second run | 11,920 | 12,593 |
+
+**The model is 17% too high for a run of 30 minutes.** That run of `01598700` had flushes of production size and 160 s to live. It saved 13,420 rows per CPU second in its last five minutes,
+against 15,656 predicted, with no wrong answer. The machine's load varied, so the figure is weak, but the profile names two omissions:
+
+- Reads of runs took 9 µs per row, against 0.8. The model has no scans, each of which reads a block of every run whose keys overlap. About 30 increments or appends a second also waited for a read.
+  We suspect that the growing append rows, which each flush caches anew, evict the counters from the cache. That was not tested.
+- Merge threads took 10.5 µs, against 6.2 after two minutes and 4.7 in the model. The model does not rewrite counter and append rows, and the benchmark's append rows grow without bound.
+
+The compilers had fallen to 0.2 µs, as the model assumes.
+
+## What stands in the way
+
+A new cluster's row costs 55 µs, and the target for day 30 is 55.6 in all. Its files, merges, reads and scrubbing add 15 to a base of 50.
+Of a flush and a first merge, 5 µs are the codecs. The rest has no part above 1.5 µs, which is the sync of three replicas.
+
+## The timeouts of `MarkShortageScenarioTest`
+
+They were blamed on recycled files. The scenario's 26 KiB for memtables hold fewer than two chunks of 16 KiB, so each put of its burst needs a flush of its own. Each line has 200 seeds.
+
+| Variant | Flushes | Mean time of the burst, s | Seeds beyond the timeout of 20 s |
+|---|---|---|---|
+| As it is | 1,050 | 15.0 | 3 |
+| Without recycled files | 1,050 | 14.8 | 7 |
+| Chunks of 1 KiB | 289 | 0.2 | 0 |
+
+A real server has at least 2,000 times that memory, so neither the product nor the test was changed.
