@@ -52,6 +52,7 @@ Add each new design entry or measurement to the index below.
 
 - [When to cut a log group, and when to wake up](design/log/group-commit.md)
 - [Leaving a late log replica](design/log/late-replicas.md)
+- [Renewing leases without a coordinator](design/log/lease-relays.md)
 - [A rollback of every copy goes undetected](design/log/limit-undetected-rollback.md)
 - [Compressing log groups](design/log/log-compression.md)
 - [The cost of a group on its replicas](design/log/log-replica-cost.md)
@@ -111,6 +112,7 @@ Add each new design entry or measurement to the index below.
 - [Moves, splits and full disks under load](design/operations/lifecycle.md)
 - [A full rack fails writes, and a full disk stops a coordinator](design/operations/limit-full-rack.md)
 - [Load by table, row and client](design/operations/load-attribution.md)
+- [Splitting a busy range into many parts](design/operations/multiway-splits.md)
 - [The stall of a graceful move](design/operations/move-stalls.md)
 - [What follows an operator's override](design/operations/operator-overrides.md)
 - [Range merges](design/operations/range-merges.md)

@@ -1,0 +1,44 @@
+# Splitting a busy range into many parts
+
+## Problem
+
+A busy range halved after three windows of 5 s, both halves stayed on its server, and each started without samples. A new table at 50,000 rows/s on four
+one-core servers was even after 55 s, and its writes waited up to 18 s. The fleet's rate needs ten halvings, which is five times `deliveryTimeout`.
+
+## Design
+
+| Question | Choice | Alternatives |
+|---|---|---|
+| When to decide | A period ends once it has the rows that `split-rate` gives in 5 s, after 1 to 5 s. Three periods are needed, as before. | A fixed period of 1 s would split ranges for a burst of 3 s just above the threshold. |
+| How many parts | The demand divided by half of `split-rate`, up to 64. That is 2 at the threshold. | Parts at `split-rate` would split again by noise. |
+| Waiting demand | A deadline is a fixed time after a row's issue, so the change in the sampled rows' median remaining time tells how fast the backlog grows. The estimate is at most four times the served rate. | A credit request has no size for each range, and a new field would miss clients of 0.2.0. Refusals miss the rows that wait for a credit. |
+| Which keys | Keys of one period's sample, at the quantiles of the next. A key's share of the load may drift by 0.06 a second, which is the former 0.3 in 5 s. | See below. |
+| Which servers | The coordinator gives each part, the busiest first, to the least utilized healthy server, in the release's commit. | The balancer needs a load report and a round first, and a second flush and stall for each part. |
+
+A part is what a half was, and its first assignment is that of a move. Neither sessions nor pending records, streams or snapshots needed a change. `split_key` became a repeated field,
+which is the same on the wire. A coordinator of 0.2.0 would read only the last key, so servers send several only from cluster version 2 on.
+
+The estimate also falls below the served rate while a backlog shrinks. So the parts, and ranges after a failover, do not split again while they catch up.
+
+Two rules for the keys were rejected on paper:
+
+- **Only a minimum share for each part.** With timestamps as keys and a linger of 200 ms, a tenth of a second's keys are below the previous second's highest. That tenth would be split off every 3 s, forever.
+- **Only periods of 1 s.** A load that cycles through its keys in 3 s then looks ascending, although the former windows split it. So a period that finds no key doubles the next one.
+
+## Measurements
+
+RESULTS
+
+The simulation reached a split into more than two parts in 44 of 120 random seeds. A history check on real processes had 10 such splits in 120 s with 18 faults, and passed.
+
+## What failed
+
+A part's first load window covered the time before it opened, so it looked idle. Dividing all rates by the open time broke a table's read counter, which is derived from the read rate.
+`LoadStatusScenarioTest` found that, and only the write rates are scaled now.
+
+## Limits
+
+- Timestamps as keys that spread over more than about 16 s pass the drift rule, as they did before. They now leave several cold ranges behind for each split, instead of one, until those merge.
+- A range that a quota throttles above `split-rate` has a growing backlog too, and can get up to four times the parts that it needs.
+- Clients with different `deliveryTimeout`s disturb the estimate if their shares cross one half. That changes only the number of parts, or delays the split by a period.
+- Only the served rate makes a range busy. Ranges that each get less than `split-rate` on an overloaded server are left to the balancer.
