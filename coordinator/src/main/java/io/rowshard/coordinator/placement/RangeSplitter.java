@@ -30,8 +30,9 @@ public final class RangeSplitter {
 
   /** A server, and its write load including the parts that it has received so far. */
   private record Target(Server server, int rank, double rowsPerSecond) {
-    double getUtilization() {
-      return rowsPerSecond / Math.max(Double.MIN_NORMAL, server.health.capacity().share());
+    double getUtilizationWith(double partRowsPerSecond) {
+      return (rowsPerSecond + partRowsPerSecond)
+          / Math.max(Double.MIN_NORMAL, server.health.capacity().share());
     }
   }
 
@@ -90,7 +91,10 @@ public final class RangeSplitter {
     }
   }
 
-  /** Gives each part, the busiest first, to the least utilized server. The owner wins a tie. */
+  /**
+   * Gives each part, the busiest first, to the least utilized server. The owner wins a tie, and
+   * takes part even if it is late, which this range may be the reason for.
+   */
   private List<Server> chooseOwners(Range range, List<Float> rates) {
     Server owner = range.getOwner().server;
     List<Server> healthy =
@@ -99,7 +103,7 @@ public final class RangeSplitter {
             .toList();
     List<Server> candidates =
         Stream.concat(
-                Stream.of(owner).filter(server -> healthy.isEmpty() || healthy.contains(server)),
+                Stream.of(owner).filter(server -> healthy.isEmpty() || assigner.isHealthy(server)),
                 healthy.stream()
                     .filter(server -> server != owner)
                     .sorted(
@@ -107,9 +111,11 @@ public final class RangeSplitter {
                             server -> server.contact.getHeartbeat().getRowsPerSecond()))
                     .limit((long) CANDIDATES_PER_PART * rates.size()))
             .toList();
+    double meanRate = rates.stream().mapToDouble(rate -> rate).average().orElseThrow();
     PriorityQueue<Target> targets =
         new PriorityQueue<>(
-            Comparator.comparingDouble(Target::getUtilization).thenComparingInt(Target::rank));
+            Comparator.<Target>comparingDouble(target -> target.getUtilizationWith(meanRate))
+                .thenComparingInt(Target::rank));
     for (Server server : candidates) {
       double rowsPerSecond =
           server.getRanges().stream()
