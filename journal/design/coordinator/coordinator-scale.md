@@ -114,3 +114,36 @@ unconfirmed change; model servers do not pass the map to each other. What remain
 
 - The `send` system call takes 21% of the loop, mostly one for each heartbeat. On loopback it includes the receiver's TCP stack.
 - Decoding file lists takes 22%. A commit passes over its range's old or new list nine times, where two would do.
+
+## 200,000 ranges of day 30
+
+`benchmark/probes/coordinator-load` runs `FleetLoad` and three coordinators with C2. The model changed in three ways, so these figures do not compare with those above:
+
+- Its servers sent 12 heartbeats a second at any size. A real one sends 4 at 1,000 servers, and so does the model now.
+- They follow referrals to peers, without copying the map. The creation then takes 37 to 49 s.
+- They share 8 threads, in the second run. With 1,000 threads, the generator overloaded the machine.
+
+| One run each, 32 shared cores | Before, load average 125, `memory=3GiB` | After, load average 60, `memory=4GiB` |
+|---|---|---|
+| The loop, cores | 0.60 | 0.42 |
+| Commits a second, of 1,000 offered | 50 to 330 | 840 to 1,090 |
+| Their median latency | 3 to 14 s | 35 to 420 ms |
+| `send`, share of the loop | 31% | 11% |
+| SIGKILL until a successor is active | 6.4 s | **5.5 s** |
+
+The conditions differ, so the runs show no change's own gain. The changes follow the first run's profile:
+
+- **A commit passes over its lists of files three times instead of nine.** Validation and application share one `ManifestChange`, and the file index counts each range's runs. Standbys keep that index,
+  so a new term decodes no list.
+- **Moves are broadcast at most 4,000 times a second in all.** Each batch with a move had answered all 1,000 watches, and the responses after commits took 22% of the loop.
+  Changes of servers, tables and settings still go out at once, so no failover waits. Nor does a server whose own ranges change.
+- **A balancing pass ends at the first source without a target.** It had copied the list of targets for every server, which was 3.8% of the second run. This came after that run.
+
+In the second run, commits took 45% of the loop, the tick 19% and heartbeats 15%.
+
+**The failover's target of 2 s is missed.** In a profiled failover, each survivor spent about 0.4 CPU seconds verifying its database, 0.7 to 0.8 comparing all entries with its index, 0.5 to 0.7 listing them,
+and 1.0 to 1.3 building `Metadata`, beside 1.2 to 1.4 of garbage collection. Each step visits all 200,000 records. Only a standby that applies each transaction to a complete `Metadata` would avoid them, and that was not built.
+
+Commits then waited up to 19 s, and one server's failover in that state took 70 s until no range was unavailable. Each flush rewrites its range's whole record, so the steady state is 6,000 records a second,
+and the store committed little more than that on this machine. The model makes it worse than real servers would: it does not limit a commit to 256 KiB, and repeats it to the standbys every 50 ms.
+Storing a manifest's changes instead of the whole record would give the headroom, and needs a new format.

@@ -27,7 +27,24 @@ Two rules for the keys were rejected on paper:
 
 ## Measurements
 
-RESULTS
+A table of one range received 53,333 rows/s on eight local servers. Single runs, on 32 shared cores at a load average of 60 to 110, and servers were not limited to two cores.
+Even means that no server exceeds 1.3 times the mean from then on. No write failed in any run.
+
+| Code | Servers; clients | First split | Even after | Longest write |
+|---|---|---|---|---|
+| Before, `ae2e0066` | New; 4,000 | 15 s | Not within 38 s, at 2.1 times the mean | 2.7 s |
+| After | Warm; 4,000 | 3.1 s, 46 parts | 4 s | 3.0 s |
+| After | New; 1,000 | 3.9 s, 61 parts | 8 s | 3.5 s |
+| After, three runs | New; 4,000 | 6.8 to 7.2 s | **27 s, 20 s, and not within 38 s, at 1.3** | **14.8, 14.4 and 21.4 s** |
+| After, created with 64 ranges | New; 4,000 | None | 9 s | 6.5 s |
+
+**With new processes and 4,000 clients the target of 15 s was missed, and writes waited longer than before.** Those three runs shared the machine with the author's own tests.
+Almost nothing was saved for about 3 s after the split, while seven interpreted servers accepted 28,000 connections. The table with 64 ranges shows that cost without any split, and
+a split pays it after the first server's. The profile of those seconds was not taken. One server with many free cores can serve this rate alone, which is why the old code did well here.
+
+In one of those runs the owner got no part, because the range had made it late. It now takes part as far as its capacity permits; that came after all these runs.
+
+At 16 times `split-rate` on four servers, all took part after 4 s.
 
 The simulation reached a split into more than two parts in 44 of 120 random seeds. A history check on real processes had 10 such splits in 120 s with 18 faults, and passed.
 
