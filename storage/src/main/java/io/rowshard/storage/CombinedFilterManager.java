@@ -1,12 +1,12 @@
 package io.rowshard.storage;
 
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.run.CombinedFilter;
 import io.rowshard.storage.run.CombinedFilterWriter;
-import io.rowshard.storage.run.ReadQueue;
 import io.rowshard.storage.run.Run;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ final class CombinedFilterManager {
 
   private final RangeState state;
   private final Namespace namespace;
-  private final ReadQueue writeQueue;
+  private final MemoryPool writeQueue;
   private final Runnable onFileChanged;
   private @Nullable CombinedFilter filter;
   private boolean isWriting;
@@ -37,7 +37,7 @@ final class CombinedFilterManager {
 
   /** Creates the state of a range that takes turns with others in {@code writeQueue}. */
   CombinedFilterManager(
-      RangeState state, Namespace namespace, ReadQueue writeQueue, Runnable onFileChanged) {
+      RangeState state, Namespace namespace, MemoryPool writeQueue, Runnable onFileChanged) {
     this.namespace = namespace;
     this.state = state;
     this.writeQueue = writeQueue;
@@ -53,7 +53,7 @@ final class CombinedFilterManager {
     }
     if (!isWriting && isWriteDue(runs) && !state.runContext.files().isClusterFull()) {
       isWriting = true;
-      ReadQueue.Reservation turn = writeQueue.reserve(state.rangeId, 1);
+      MemoryPool.Reservation turn = writeQueue.reserve(state.rangeId, 1);
       state.engine.loop().observe(turn.awaitGrant(), unused -> writeFilter(turn));
     }
     return filter;
@@ -105,7 +105,7 @@ final class CombinedFilterManager {
         .getEntryCount();
   }
 
-  private void writeFilter(ReadQueue.Reservation turn) {
+  private void writeFilter(MemoryPool.Reservation turn) {
     isWriteDiscarded = false;
     List<Run> runs = selectRuns();
     runs.forEach(run -> run.resetFilterMissCount(namespace));
@@ -141,7 +141,7 @@ final class CombinedFilterManager {
             });
   }
 
-  private void endWrite(ReadQueue.Reservation turn) {
+  private void endWrite(MemoryPool.Reservation turn) {
     isWriting = false;
     turn.release();
   }

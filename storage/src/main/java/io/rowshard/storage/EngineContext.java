@@ -1,12 +1,12 @@
 package io.rowshard.storage;
 
+import io.rowshard.runtime.MemoryPool;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.FeatureGate;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.storage.memtable.ChunkPool;
 import io.rowshard.storage.memtable.Memtable;
-import io.rowshard.storage.run.ReadQueue;
 
 /**
  * What all stores of an engine share.
@@ -31,9 +31,9 @@ record EngineContext(
     Memtable.Workspace workspace,
     PositionAllocator positions,
     ReadLimiter reads,
-    ReadQueue singlePageReads,
-    ReadQueue multiPageReads,
-    ReadQueue suspendedReads,
-    ReadQueue flushedRows,
-    ReadQueue mergedRows,
+    MemoryPool singlePageReads,
+    MemoryPool multiPageReads,
+    MemoryPool suspendedReads,
+    MemoryPool flushedRows,
+    MemoryPool mergedRows,
     SlicedExecutor pageCompletions) {}

@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Ints;
@@ -29,7 +30,6 @@ import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.memtable.MemtableSnapshot;
 import io.rowshard.storage.memtable.MemtableSource;
-import io.rowshard.storage.run.FetchBudget;
 import io.rowshard.storage.run.Futures;
 import io.rowshard.storage.run.KeyIntervals;
 import io.rowshard.storage.run.Run;
@@ -81,7 +81,7 @@ final class PageScan {
   private final List<MemtableSnapshot> memtables;
   private final List<Run> runs;
   private final MergingCursor cursor;
-  private final FetchBudget fetchBudget;
+  private final MemoryPool fetchBudget;
   private final ByteBuf page;
   private final Direction direction;
   private final Projection projection;
@@ -111,7 +111,7 @@ final class PageScan {
     byteLimit = Ints.constrainToRange(request.getByteLimit(), 1, MAX_PAGE_BYTES);
     start = computeStartKey(state, request);
     end = computeEndKey(state, request);
-    fetchBudget = new FetchBudget(computeFetchBudgetBytes(state, request));
+    fetchBudget = new MemoryPool(computeFetchBudgetBytes(state, request));
     direction = request.getReversed() ? Direction.DESCENDING : Direction.ASCENDING;
     projection = Projection.parse(request.getSelection());
     overdueCutoffMillis = state.clock.readOverdueCutoffMillis();

@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,7 +18,6 @@ import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.FragmentSource.Footprint;
 import io.rowshard.storage.entry.RowProjector;
 import io.rowshard.storage.entry.Slice;
-import io.rowshard.storage.run.ReadQueue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -60,7 +60,7 @@ final class PagedRowRead {
   private record MergedCells(Slice cells, long examinedBytes, boolean isLast) {}
 
   /** What a suspended read keeps instead of its merge. */
-  private record Suspension(Slice nextColumn, ReadQueue.Reservation reservation) {}
+  private record Suspension(Slice nextColumn, MemoryPool.Reservation reservation) {}
 
   /** The objects of a suspended read, for each of its versions. */
   private static final int SUSPENDED_BYTES_PER_VERSION = 2 << 10;
@@ -105,14 +105,14 @@ final class PagedRowRead {
   private final int firstPageBytes;
   private final int contendedPageBytes;
   private final RowProjector projector;
-  private final ReadQueue queue;
-  private final ReadQueue suspendedReads;
+  private final MemoryPool queue;
+  private final MemoryPool suspendedReads;
   private final Runnable onEnd;
 
   /** Of all versions, or empty if one has none. */
   private final List<FragmentOrigin> origins;
 
-  private ReadQueue.Reservation reservation;
+  private MemoryPool.Reservation reservation;
 
   // Exactly one of these is null.
   private @Nullable FragmentMerger merger;
@@ -222,8 +222,8 @@ final class PagedRowRead {
       return false;
     }
     Slice nextColumn = Slice.of(requireNonNull(merger).copyNextColumn());
-    ReadQueue.Reservation retained =
-        suspendedReads.tryReserve(
+    MemoryPool.Reservation retained =
+        suspendedReads.tryReserve(rangeId,
             nextColumn.getLength()
                 + projector.estimateSelectionBytes()
                 + origins.stream()

@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.protocol.Feature;
@@ -21,7 +22,6 @@ import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.entry.VersionCursor;
 import io.rowshard.storage.entry.VersionMerger;
 import io.rowshard.storage.run.Futures;
-import io.rowshard.storage.run.ReadQueue;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.RunBuilder;
 import java.io.IOException;
@@ -131,7 +131,7 @@ final class RunWriteJob {
   private @Nullable FragmentMerger largeRow;
 
   /** The memory of {@link #largeRow}, until the chunk with its last cell is written. */
-  private ReadQueue.@Nullable Reservation rowMemory;
+  private MemoryPool.@Nullable Reservation rowMemory;
 
   /** Reads the rows of {@link #outputs}, while a purge merges idempotency keys. */
   private @Nullable RowMatcher outputRows;

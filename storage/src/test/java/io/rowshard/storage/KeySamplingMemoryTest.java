@@ -1,9 +1,9 @@
 package io.rowshard.storage;
 
+import io.rowshard.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.storage.run.KeySampler;
-import io.rowshard.storage.run.ReadQueue;
 import io.rowshard.storage.run.Run.KeySample;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -65,7 +65,7 @@ class KeySamplingMemoryTest {
   @Test
   void samplesAreFewAndRetainNoPartition() {
     KeySampler sampler =
-        new KeySampler(new ReadQueue(fixture.process, 0), 1, config.partitionBytes(), 8);
+        new KeySampler(new MemoryPool(fixture.process, 0), 1, config.partitionBytes(), 8);
 
     List<KeySample> samples =
         fixture.simulation.await(

@@ -1,10 +1,10 @@
 package io.rowshard.storage;
 
+import io.rowshard.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.EntryCursor;
-import io.rowshard.storage.run.ReadQueue;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashSet;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class OversizedItemMemoryTest {
   private final StoreFixture fixture =
       new StoreFixture(1, StorageConfig.forMemory((256 << 20) / 12));
-  private final Set<ReadQueue> exceededPools = new HashSet<>();
+  private final Set<MemoryPool> exceededPools = new HashSet<>();
 
   @Test
   void atMostOnePoolExceedsItsCapacity() {
@@ -80,10 +80,10 @@ class OversizedItemMemoryTest {
   /** A pool counts until it is empty, because an item that yields its excess keeps its cell. */
   private long countExceededPools() {
     EngineContext context = (EngineContext) readField(fixture.engine, "context");
-    for (ReadQueue pool :
+    for (MemoryPool pool :
         List.of(context.multiPageReads(), context.flushedRows(), context.mergedRows())) {
-      long reservedBytes = (Long) readField(pool, "reservedBytes");
-      if (reservedBytes > (Long) readField(pool, "capacityBytes")) {
+      long reservedBytes = pool.getUsedBytes();
+      if (reservedBytes > pool.getLimitBytes()) {
         exceededPools.add(pool);
       } else if (reservedBytes == 0) {
         exceededPools.remove(pool);

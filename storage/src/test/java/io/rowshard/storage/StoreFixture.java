@@ -1,5 +1,6 @@
 package io.rowshard.storage;
 
+import io.rowshard.runtime.MemoryPool;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,7 +30,6 @@ import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.storage.RangeStore.Result;
-import io.rowshard.storage.run.ReadQueue;
 import io.rowshard.storage.run.Run;
 import io.rowshard.storage.run.RunCache;
 import io.rowshard.storage.run.RunContext;
@@ -129,7 +129,7 @@ final class StoreFixture {
             counter,
             counter,
             1,
-            new ReadQueue(process, 0));
+            new MemoryPool(process, 0));
     try {
       return Run.open(context, store.getRuns().get(index));
     } catch (IOException e) {

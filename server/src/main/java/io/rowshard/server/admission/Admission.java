@@ -1,5 +1,6 @@
 package io.rowshard.server.admission;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;

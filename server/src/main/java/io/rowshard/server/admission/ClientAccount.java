@@ -90,7 +90,7 @@ public final class ClientAccount {
       return false;
     }
     requestBytes += byteCount;
-    budget.requests().reserve(byteCount);
+    budget.requests().charge(byteCount);
     return true;
   }
 
@@ -111,7 +111,7 @@ public final class ClientAccount {
   /** Counts a response that {@link Admission#admitsResponse} has admitted, until it is sent. */
   public void reserveResponse(long byteCount) {
     unsentBytes += byteCount;
-    budget.responses().reserve(byteCount);
+    budget.responses().charge(byteCount);
   }
 
   public void releaseResponse(long byteCount) {

@@ -1,5 +1,6 @@
 package io.rowshard.server.backup;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,7 +11,6 @@ import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.server.admission.MemoryPool;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -115,7 +115,7 @@ public final class TransferLimiter {
           "the backup location has not answered: %s, transfer_count=%d, blocked_thread_count=%d"
               .formatted(description, state.transferCount, state.blockedThreadCount));
     }
-    responses.reserve(addedBytes);
+    responses.charge(addedBytes);
     usedBytes += heapBytes;
     transferCount++;
     state.transferCount++;

@@ -1,7 +1,7 @@
 package io.rowshard.server.lifecycle;
 
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.server.range.Range;
 import io.rowshard.storage.RangeStore;
 import java.util.Comparator;
@@ -55,7 +55,7 @@ final class StorePrefetcher {
       permits.passPermit(range);
       return;
     }
-    sessionPool.reserve(byteCount);
+    sessionPool.charge(byteCount);
     CompletableFuture<RangeStore> open = storeOpener.apply(range);
     opens.put(range, open);
     loop.observe(open, store -> permits.passPermit(range), failure -> permits.remove(range));

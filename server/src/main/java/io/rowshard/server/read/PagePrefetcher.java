@@ -1,5 +1,6 @@
 package io.rowshard.server.read;
 
+import io.rowshard.runtime.MemoryPool;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.client.ScanPage;
@@ -8,7 +9,6 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.admission.ClientAccount;
 import io.rowshard.server.admission.HeldRequest;
-import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.storage.RangeStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

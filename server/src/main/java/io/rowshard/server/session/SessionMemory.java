@@ -1,11 +1,11 @@
 package io.rowshard.server.session;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Counter;
 import io.rowshard.runtime.CoalescedTask;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.server.admission.MemoryPool;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.LinkedHashSet;
@@ -331,7 +331,7 @@ public final class SessionMemory {
       if (waitingReservations.remove(this)) {
         isGranted = true;
         grantedReservationCount++;
-        pool.reserve(sizeBytes);
+        pool.charge(sizeBytes);
         onGranted.run();
       }
     }

@@ -1,5 +1,6 @@
 package io.rowshard.server.write;
 
+import io.rowshard.runtime.MemoryPool;
 import com.google.common.math.LongMath;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -8,7 +9,6 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.StepTimer;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.server.ServerMetrics;
-import io.rowshard.server.admission.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -208,7 +208,7 @@ public final class GroupCommitter {
     groupWaiters = new ArrayList<>(groupWaiters.size());
     lastGroupBytes = length;
     appendedBytes += length;
-    memory.reserve(length);
+    memory.charge(length);
     long chargedBytes = window.chargeGroup(length);
     metrics.logGroups.increment();
     metrics.logBytes.increment(length);

@@ -1,5 +1,6 @@
 package io.rowshard.server.write;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -7,7 +8,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.server.admission.MemoryBudget;
-import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.session.RangeSessions;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
@@ -65,13 +65,13 @@ public final class PendingRecords {
       long loggedBytes = range.getLogPosition().getMemtableLogBytes();
       int capacity = (int) Math.max(length, Math.min(loggedBytes, MAX_CHUNK_BYTES));
       chunks.add(allocator.ioBuffer(capacity, capacity));
-      memory.reserve(capacity);
+      memory.charge(capacity);
     }
     chunks.getLast().writeBytes(group, offset, length);
     long indexCharge =
         MemoryBudget.computeMemtableCharge(length, keyLength + INDEX_BYTES_PER_ROW) - length;
     indexChargeByRange.addTo(range, indexCharge);
-    memory.reserve(indexCharge);
+    memory.charge(indexCharge);
   }
 
   public boolean hasRecords(Range range) {

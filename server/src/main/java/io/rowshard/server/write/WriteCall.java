@@ -228,7 +228,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
     }
     if (revealsState) {
       holdStartNanos = factory.loop.getMonotonicNanos();
-      factory.admission.getBudget().log().reserve(OVERHEAD_BYTES + response.capacity());
+      factory.admission.getBudget().log().charge(OVERHEAD_BYTES + response.capacity());
       groups.holdForAllRecords(this, startNanos + groupDelayNanos);
     } else {
       sendResponse();

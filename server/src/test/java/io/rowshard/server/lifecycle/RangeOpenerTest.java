@@ -1,5 +1,6 @@
 package io.rowshard.server.lifecycle;
 
+import io.rowshard.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -19,7 +20,6 @@ import io.rowshard.segment.FencedLog.Records;
 import io.rowshard.segment.LogRecords;
 import io.rowshard.server.FakeStore;
 import io.rowshard.server.ServerMetrics;
-import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.ReplayPriority;
 import io.rowshard.server.session.RangeSessions;
@@ -225,7 +225,7 @@ final class RangeOpenerTest {
   void tailIsNotCopiedWithoutLogMemory() {
     store.replay.complete(null);
     isFinalized = true;
-    logMemory.reserve(logMemory.getLimitBytes() - RECORD_BYTES);
+    logMemory.charge(logMemory.getLimitBytes() - RECORD_BYTES);
     recoverRanges(1);
 
     completeRead();
@@ -408,7 +408,7 @@ final class RangeOpenerTest {
 
   @Test
   void replayWaitsForSessionMemory() {
-    sessionPool.reserve(sessionPool.getLimitBytes() + 1);
+    sessionPool.charge(sessionPool.getLimitBytes() + 1);
     recoverRanges(1);
     completeRead();
     assertThat(store.replayCount).isZero();

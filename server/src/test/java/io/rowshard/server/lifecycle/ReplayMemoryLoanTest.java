@@ -1,8 +1,8 @@
 package io.rowshard.server.lifecycle;
 
+import io.rowshard.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rowshard.server.admission.MemoryPool;
 import org.junit.jupiter.api.Test;
 
 class ReplayMemoryLoanTest {
@@ -14,7 +14,7 @@ class ReplayMemoryLoanTest {
   void loanIsRepaidAsRecordsAreReleased() {
     assertThat(loan.updateLoan(true)).isEqualTo(250);
     assertThat(replayPool.getLimitBytes()).isEqualTo(200);
-    replayPool.reserve(140);
+    replayPool.charge(140);
 
     assertThat(loan.updateLoan(false)).isEqualTo(100);
     assertThat(replayPool.getFreeBytes()).isZero();
@@ -26,8 +26,8 @@ class ReplayMemoryLoanTest {
 
   @Test
   void sessionsThatUseAQuarterOfTheirPoolLendNothing() {
-    sessionPool.reserve(160);
-    replayPool.reserve(150); // One indivisible record may exceed the pool.
+    sessionPool.charge(160);
+    replayPool.charge(150); // One indivisible record may exceed the pool.
 
     assertThat(loan.updateLoan(true)).isZero();
     assertThat(replayPool.getLimitBytes()).isEqualTo(100);

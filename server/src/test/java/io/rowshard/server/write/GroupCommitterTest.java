@@ -1,11 +1,11 @@
 package io.rowshard.server.write;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.rowshard.server.ServerMetrics;
-import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package io.rowshard.server.write;
 
+import io.rowshard.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -8,7 +9,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.server.ServerMetrics;
-import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeLogPosition;
 import io.rowshard.server.session.RangeSessions;

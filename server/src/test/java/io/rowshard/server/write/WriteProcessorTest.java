@@ -320,7 +320,7 @@ final class WriteProcessorTest {
   @Test
   void logBacklogStopsALargeWriterBeforeASmallOne() {
     long backlogBytes = budget.log().getLimitBytes() - (1 << 20);
-    budget.log().reserve(backlogBytes);
+    budget.log().charge(backlogBytes);
     CompletableFuture<List<WriteOutcome>> reply = sendBatch(1, PUT, MAX_COUNT);
     simulation.runUntil(() -> !store.appliedSequences.isEmpty());
     assertThat(commitAndAwait(sendBatch(2, PUT, 1))).containsExactly(SAVED);
@@ -333,7 +333,7 @@ final class WriteProcessorTest {
     store.load.complete(null);
     assertThat(commitAndAwait(sendBatch(1, INCREMENT, 1))).containsExactly(SAVED);
     simulation.runFor(Duration.ofSeconds(5));
-    budget.sessions().reserve(budget.sessions().getFreeBytes() - 600);
+    budget.sessions().charge(budget.sessions().getFreeBytes() - 600);
     assertThat(commitAndAwait(sendBatch(2, PUT, 1))).containsExactly(SAVED);
 
     assertThat(commitAndAwait(sendBatch(1, INCREMENT, 1))).containsExactly(WriteOutcome.UNKNOWN);
@@ -415,7 +415,7 @@ final class WriteProcessorTest {
   @Test
   void fullSessionMemoryRefusesOnlyNewSessions() {
     assertThat(commitAndAwait(sendBatch(1, PUT, 1))).containsExactly(SAVED);
-    budget.sessions().reserve(budget.sessions().getFreeBytes());
+    budget.sessions().charge(budget.sessions().getFreeBytes());
     assertThat(commitAndAwait(sendBatch(1, PUT, 2))).as("a known session").containsOnly(SAVED);
     assertThat(commitAndAwait(sendBatch(2, PUT, 1))).as("a new session").containsExactly(RETRY);
   }

@@ -1,5 +1,6 @@
 package io.rowshard.storage.run;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableList;
@@ -402,8 +403,8 @@ public final class BatchLookup {
      * The decoded size of a large block is not known in advance, so a server reads one at a time.
      */
     private CompletableFuture<Void> runLargeRead(Read read) {
-      ReadQueue.Reservation reservation =
-          reader.getContext().unindexedReads().reserve(LargeEntry.MAX_UNINDEXED_BYTES);
+      MemoryPool.Reservation reservation =
+          reader.getContext().unindexedReads().reserve(/* ownerId= */ 0, LargeEntry.MAX_UNINDEXED_BYTES);
       return reservation
           .awaitGrant()
           .thenCompose(unused -> read.starter().startRead(/* isReserved= */ true))

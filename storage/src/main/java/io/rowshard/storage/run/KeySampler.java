@@ -1,5 +1,6 @@
 package io.rowshard.storage.run;
 
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.protocol.Limits;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.run.Run.KeySample;
@@ -15,14 +16,14 @@ import java.util.function.Supplier;
  * @param partitionBytes the size of a partition of short keys
  * @param sampleCount about how many samples of a run are kept
  */
-public record KeySampler(ReadQueue memory, long rangeId, int partitionBytes, int sampleCount) {
+public record KeySampler(MemoryPool memory, long rangeId, int partitionBytes, int sampleCount) {
   private static final Slice LONGEST_KEY =
       Slice.of(new byte[Limits.MAX_ROW_KEY_BYTES + Limits.MAX_IDEMPOTENCY_KEY_BYTES]);
 
   /** Runs {@code load} once there is memory for one partition, both stored and decoded. */
   CompletableFuture<List<KeySample>> loadSamples(
       Supplier<CompletableFuture<List<KeySample>>> load) {
-    ReadQueue.Reservation reservation =
+    MemoryPool.Reservation reservation =
         memory.reserve(rangeId, 2 * RunBuilder.scaleForKey(partitionBytes, LONGEST_KEY));
     return reservation
         .awaitGrant()

@@ -1,5 +1,6 @@
 package io.rowshard.storage.run;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rowshard.runtime.EventLoop;
@@ -50,7 +51,7 @@ final class LargeEntry {
    * holds one such version at a time, so the result must not refer to it.
    */
   <T> CompletableFuture<T> readUnindexed(Function<Slice, T> extractor) {
-    ReadQueue.Reservation reservation = context.unindexedReads().reserve(MAX_UNINDEXED_BYTES);
+    MemoryPool.Reservation reservation = context.unindexedReads().reserve(/* ownerId= */ 0, MAX_UNINDEXED_BYTES);
     return reservation
         .awaitGrant()
         .thenCompose(unused -> reader.loadOnlyValue(partition, sectionIndex, priority))

@@ -1,5 +1,6 @@
 package io.rowshard.storage.run;
 
+import io.rowshard.runtime.MemoryPool;
 import static io.rowshard.segment.RunFiles.Priority.FOREGROUND;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -24,7 +25,7 @@ final class ReverseRunSource implements EntrySource {
   private final Slice startKey;
   private final Slice endKey;
   private final int maxFetchBytes;
-  private final FetchBudget budget;
+  private final MemoryPool budget;
   private final ByteBuilder fetched = new ByteBuilder();
   private final ByteBuilder decoded = new ByteBuilder();
   private final EntryCursor entry = new EntryCursor();
@@ -53,7 +54,7 @@ final class ReverseRunSource implements EntrySource {
       byte[] endKey,
       int firstFetchBytes,
       int maxFetchBytes,
-      FetchBudget budget) {
+      MemoryPool budget) {
     this.reader = reader;
     this.startKey = Slice.of(startKey);
     this.endKey = Slice.of(endKey);
@@ -176,7 +177,7 @@ final class ReverseRunSource implements EntrySource {
   }
 
   private CompletableFuture<Integer> fetchBlocks(SectionIndex blocks) {
-    grantedBytes += budget.acquireBytes(fetchBytes - grantedBytes);
+    grantedBytes += budget.chargeUpTo(fetchBytes - grantedBytes);
     long length = 0;
     while (hasKeysBefore(blocks, fetchedStartIndex)
         && !blocks.isLarge(fetchedStartIndex - 1)

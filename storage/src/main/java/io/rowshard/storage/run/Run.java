@@ -1,5 +1,6 @@
 package io.rowshard.storage.run;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -336,7 +337,7 @@ public final class Run {
         endKey,
         firstFetchBytes,
         maxFetchBytes,
-        new FetchBudget(maxFetchBytes),
+        new MemoryPool(maxFetchBytes),
         priority);
   }
 
@@ -347,7 +348,7 @@ public final class Run {
       Direction direction,
       int firstFetchBytes,
       int maxFetchBytes,
-      FetchBudget budget) {
+      MemoryPool budget) {
     return direction == Direction.ASCENDING
         ? new RunSource(
             reader, startKey, endKey, firstFetchBytes, maxFetchBytes, budget, Priority.FOREGROUND)

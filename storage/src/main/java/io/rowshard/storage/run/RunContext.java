@@ -1,5 +1,6 @@
 package io.rowshard.storage.run;
 
+import io.rowshard.runtime.MemoryPool;
 import io.micrometer.core.instrument.Counter;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.EventLoop;
@@ -24,7 +25,7 @@ public record RunContext(
     Counter readBytes,
     Counter copiedBlocks,
     int fragmentFetchBytes,
-    ReadQueue unindexedReads) {
+    MemoryPool unindexedReads) {
   /** Appends a part of {@code file} to {@code target}. */
   CompletableFuture<Void> read(
       FileInfo file, long offset, int length, RunFiles.Priority priority, ByteBuilder target) {

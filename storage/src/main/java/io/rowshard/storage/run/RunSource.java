@@ -1,5 +1,6 @@
 package io.rowshard.storage.run;
 
+import io.rowshard.runtime.MemoryPool;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -26,7 +27,7 @@ final class RunSource implements EntrySource {
   private final Slice startKey;
   private final Slice endKey;
   private final int maxFetchBytes;
-  private final FetchBudget budget;
+  private final MemoryPool budget;
   private final Priority priority;
   private final ByteBuilder fetched = new ByteBuilder();
   private final ByteBuilder block = new ByteBuilder();
@@ -64,7 +65,7 @@ final class RunSource implements EntrySource {
       byte[] endKey,
       int firstFetchBytes,
       int maxFetchBytes,
-      FetchBudget budget,
+      MemoryPool budget,
       Priority priority) {
     this.reader = reader;
     this.startKey = Slice.of(startKey);
@@ -86,7 +87,7 @@ final class RunSource implements EntrySource {
             endKey,
             fetchBytes,
             fetchBytes,
-            new FetchBudget(fetchBytes),
+            new MemoryPool(fetchBytes),
             priority);
     source.partition = blocks;
     source.isLastPartition = true;
@@ -230,7 +231,7 @@ final class RunSource implements EntrySource {
   }
 
   private CompletableFuture<Integer> fetchBlocks(SectionIndex blocks) {
-    grantedBytes += budget.acquireBytes(fetchBytes - grantedBytes);
+    grantedBytes += budget.chargeUpTo(fetchBytes - grantedBytes);
     long length = 0;
     while (!isFullyFetched
         && fetchedEndIndex < blocks.getCount()
