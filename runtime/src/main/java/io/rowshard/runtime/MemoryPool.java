@@ -71,7 +71,8 @@ public final class MemoryPool {
       if (excess != null
           && excess.isGranted
           && requireNonNull(overflow).getWaitingCount() > 0
-          && requireNonNull(loop).getMonotonicNanos() - excess.grantNanos >= OVERFLOW_TIME_SLICE_NANOS) {
+          && requireNonNull(loop).getMonotonicNanos() - excess.grantNanos
+              >= OVERFLOW_TIME_SLICE_NANOS) {
         setHeldBytes(heldBytes - excess.byteCount);
         releaseExcess();
       }
@@ -96,8 +97,7 @@ public final class MemoryPool {
      */
     public boolean tryGrow(long extraBytes) {
       if (isGranted) {
-        if (excess != null
-            || (usedBytes > heldBytes && usedBytes + extraBytes > limitBytes)) {
+        if (excess != null || (usedBytes > heldBytes && usedBytes + extraBytes > limitBytes)) {
           return false;
         }
         setHeldBytes(subtractExcess(byteCount + extraBytes));

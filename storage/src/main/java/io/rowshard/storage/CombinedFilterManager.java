@@ -1,8 +1,8 @@
 package io.rowshard.storage;
 
-import io.rowshard.runtime.MemoryPool;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunFooter;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.run.CombinedFilter;

@@ -1,9 +1,9 @@
 package io.rowshard.storage;
 
-import io.rowshard.runtime.MemoryPool;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.FeatureGate;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.storage.memtable.ChunkPool;
 import io.rowshard.storage.memtable.Memtable;

@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import io.rowshard.runtime.MemoryPool;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Ints;
@@ -11,6 +10,7 @@ import io.rowshard.protocol.proto.NamespaceStatistics;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.ByteBuilder;

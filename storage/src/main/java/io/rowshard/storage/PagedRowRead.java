@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import io.rowshard.runtime.MemoryPool;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.storage.entry.EntrySource.Status;
 import io.rowshard.storage.entry.FragmentMerger;
@@ -68,6 +68,9 @@ final class PagedRowRead {
   /** How long an idle read keeps the memory for which other reads wait. */
   static final long CONTENDED_IDLE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
+  /** The same for a read whose page is still being sent. It leaves waiting reads time to retry. */
+  private static final long CONTENDED_SEND_TIMEOUT_NANOS = SECONDS.toNanos(6);
+
   /**
    * Shorter than a client's request timeout, so that memory goes to reads that a client still
    * awaits.
@@ -122,6 +125,7 @@ final class PagedRowRead {
   private CompletableFuture<Page> page = new CompletableFuture<>();
 
   private int pageIndex;
+  private long idleStartNanos;
   private int laterPageBytes;
   private EventLoop.@Nullable Timer timer;
   private boolean isCancelled;
@@ -223,7 +227,8 @@ final class PagedRowRead {
     }
     Slice nextColumn = Slice.of(requireNonNull(merger).copyNextColumn());
     MemoryPool.Reservation retained =
-        suspendedReads.tryReserve(rangeId,
+        suspendedReads.tryReserve(
+            rangeId,
             nextColumn.getLength()
                 + projector.estimateSelectionBytes()
                 + origins.stream()
@@ -316,26 +321,33 @@ final class PagedRowRead {
             isLast ? ColumnPage.NO_READ_ID : id, pageIndex, merged.cells, merged.examinedBytes));
   }
 
+  /** Restarts the idle time, because the client is still receiving the latest page. */
   void renew() {
     if (page.isDone()) {
-      cancelTimer();
-      startIdleTimer();
+      idleStartNanos = loop.getMonotonicNanos();
     }
   }
 
   private void startIdleTimer() {
-    long deadlineNanos = loop.getMonotonicNanos() + RangeStore.READ_IDLE_TIMEOUT_NANOS;
-    timer = loop.schedule(CONTENDED_IDLE_TIMEOUT_NANOS, () -> checkIdleRead(deadlineNanos));
+    long pageNanos = loop.getMonotonicNanos();
+    idleStartNanos = pageNanos;
+    timer = loop.schedule(CONTENDED_IDLE_TIMEOUT_NANOS, () -> checkIdleRead(pageNanos));
   }
 
-  private void checkIdleRead(long deadlineNanos) {
+  /** A read whose client is still receiving its page is suspended later, and never ended early. */
+  private void checkIdleRead(long pageNanos) {
+    long nowNanos = loop.getMonotonicNanos();
+    boolean isIdle = nowNanos - idleStartNanos >= CONTENDED_IDLE_TIMEOUT_NANOS;
+    boolean mustYield =
+        queue.getWaitingCount() > 0
+            && (isIdle || nowNanos - pageNanos >= CONTENDED_SEND_TIMEOUT_NANOS);
     boolean canContinue =
-        suspension != null ? canReopen() : (queue.getWaitingCount() == 0 || trySuspend());
-    if (!canContinue || loop.getMonotonicNanos() >= deadlineNanos) {
+        suspension != null ? canReopen() : (!mustYield || trySuspend() || !isIdle);
+    if (!canContinue || nowNanos - idleStartNanos >= RangeStore.READ_IDLE_TIMEOUT_NANOS) {
       end();
     } else {
       reservation.yieldExcessIfDue();
-      timer = loop.schedule(IDLE_CHECK_INTERVAL_NANOS, () -> checkIdleRead(deadlineNanos));
+      timer = loop.schedule(IDLE_CHECK_INTERVAL_NANOS, () -> checkIdleRead(pageNanos));
     }
   }
 

@@ -1,9 +1,9 @@
 package io.rowshard.storage;
 
-import io.rowshard.runtime.MemoryPool;
 import com.google.common.primitives.Longs;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteBatch;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.run.BatchLookup;
 import io.rowshard.storage.run.CellRequest;

@@ -1,12 +1,12 @@
 package io.rowshard.storage;
 
-import io.rowshard.runtime.MemoryPool;
 import static java.util.Objects.requireNonNull;
 
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Cutoffs;

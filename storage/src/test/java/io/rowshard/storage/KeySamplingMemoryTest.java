@@ -1,8 +1,8 @@
 package io.rowshard.storage;
 
-import io.rowshard.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.storage.run.KeySampler;
 import io.rowshard.storage.run.Run.KeySample;
 import java.util.List;

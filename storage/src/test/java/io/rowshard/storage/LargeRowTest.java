@@ -7,7 +7,6 @@ import static io.rowshard.storage.TestMutation.put;
 import static io.rowshard.storage.TestMutation.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.Limits;
@@ -28,8 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Rows that are stored as fragments and read in pages, at production sizes. */
 class LargeRowTest {
@@ -259,9 +256,6 @@ class LargeRowTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A read keeps its memory for as long as its page is being sent",
-      withExceptions = MultipleFailuresError.class)
   void fastClientReadsWithinItsTimeoutWhileASlowOneReceivesAPage() {
     writeInterleavedRuns(1);
     long slowReadId = readFirstPage().readId();
@@ -277,9 +271,8 @@ class LargeRowTest {
       fixture.store.renewRead(slowReadId);
     }
 
-    boolean isTimely = hasRead;
-    assertSoftly(
-        softly -> softly.assertThat(isTimely).as("a read has succeeded within 30 s").isTrue());
+    assertThat(hasRead).as("a read has succeeded within 30 s").isTrue();
+    assertThat(readPage(CALLER, ROW, slowReadId, 1).index()).isEqualTo(1);
   }
 
   @Test

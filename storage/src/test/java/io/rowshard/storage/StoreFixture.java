@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import io.rowshard.runtime.MemoryPool;
 import static io.rowshard.storage.TestMutation.toBytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +25,7 @@ import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;

@@ -1,6 +1,5 @@
 package io.rowshard.server.admission;
 
-import io.rowshard.runtime.MemoryPool;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -10,6 +9,7 @@ import com.google.common.primitives.Longs;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcPeer;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.runtime.StepTimer;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.LinkedHashSet;

@@ -1,4 +1,5 @@
 package io.rowshard.server.admission;
+
 import io.rowshard.runtime.MemoryPool;
 
 /**

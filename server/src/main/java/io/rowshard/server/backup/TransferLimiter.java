@@ -1,6 +1,5 @@
 package io.rowshard.server.backup;
 
-import io.rowshard.runtime.MemoryPool;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +10,7 @@ import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.rowshard.server.lifecycle;
-import io.rowshard.runtime.MemoryPool;
 
+import io.rowshard.runtime.MemoryPool;
 
 /**
  * Doubles the replay pool with unused session memory. The logs of a failed rack, or a restarted

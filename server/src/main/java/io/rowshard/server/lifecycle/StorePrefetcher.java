@@ -1,7 +1,7 @@
 package io.rowshard.server.lifecycle;
 
-import io.rowshard.runtime.MemoryPool;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.server.range.Range;
 import io.rowshard.storage.RangeStore;
 import java.util.Comparator;

@@ -1,10 +1,10 @@
 package io.rowshard.server.lifecycle;
 
-import io.rowshard.runtime.MemoryPool;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.cluster.LogChain;
 import io.rowshard.protocol.proto.LogInfo;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.server.range.Range;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -1,11 +1,11 @@
 package io.rowshard.server.read;
 
-import io.rowshard.runtime.MemoryPool;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.client.ColumnPage;
 import io.rowshard.protocol.client.ScanPage;
 import io.rowshard.protocol.proto.ScanRequest;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.server.admission.ClientAccount;
 import io.rowshard.server.admission.HeldRequest;

@@ -1,11 +1,11 @@
 package io.rowshard.server.write;
 
-import io.rowshard.runtime.MemoryPool;
 import com.google.common.math.LongMath;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.CoalescedTask;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.runtime.StepTimer;
 import io.rowshard.segment.ReplicatedLog;
 import io.rowshard.server.ServerMetrics;

@@ -1,11 +1,11 @@
 package io.rowshard.server.write;
 
-import io.rowshard.runtime.MemoryPool;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.server.range.Range;

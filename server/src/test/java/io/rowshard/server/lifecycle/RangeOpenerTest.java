@@ -1,6 +1,5 @@
 package io.rowshard.server.lifecycle;
 
-import io.rowshard.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -15,6 +14,7 @@ import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ReplicaId;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.segment.FencedLog;
 import io.rowshard.segment.FencedLog.Records;
 import io.rowshard.segment.LogRecords;

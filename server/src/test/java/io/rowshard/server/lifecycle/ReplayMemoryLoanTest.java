@@ -1,8 +1,8 @@
 package io.rowshard.server.lifecycle;
 
-import io.rowshard.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.runtime.MemoryPool;
 import org.junit.jupiter.api.Test;
 
 class ReplayMemoryLoanTest {

@@ -1,12 +1,12 @@
 package io.rowshard.server.session;
 
-import io.rowshard.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.simulator.Simulation;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package io.rowshard.server.write;
 
-import io.rowshard.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.server.FakeStore;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;

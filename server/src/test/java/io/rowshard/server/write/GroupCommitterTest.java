@@ -1,10 +1,10 @@
 package io.rowshard.server.write;
 
-import io.rowshard.runtime.MemoryPool;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.simulator.SimulatedProcess;
 import io.rowshard.simulator.Simulation;

@@ -1,6 +1,5 @@
 package io.rowshard.server.write;
 
-import io.rowshard.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -8,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeLogPosition;

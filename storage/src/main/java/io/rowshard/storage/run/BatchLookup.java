@@ -1,11 +1,11 @@
 package io.rowshard.storage.run;
 
-import io.rowshard.runtime.MemoryPool;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.EntryKey.Namespace;
@@ -404,7 +404,10 @@ public final class BatchLookup {
      */
     private CompletableFuture<Void> runLargeRead(Read read) {
       MemoryPool.Reservation reservation =
-          reader.getContext().unindexedReads().reserve(/* ownerId= */ 0, LargeEntry.MAX_UNINDEXED_BYTES);
+          reader
+              .getContext()
+              .unindexedReads()
+              .reserve(/* ownerId= */ 0, LargeEntry.MAX_UNINDEXED_BYTES);
       return reservation
           .awaitGrant()
           .thenCompose(unused -> read.starter().startRead(/* isReserved= */ true))

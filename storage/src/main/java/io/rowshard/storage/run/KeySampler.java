@@ -1,7 +1,7 @@
 package io.rowshard.storage.run;
 
-import io.rowshard.runtime.MemoryPool;
 import io.rowshard.protocol.Limits;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.run.Run.KeySample;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.rowshard.storage.run;
 
-import io.rowshard.runtime.MemoryPool;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.FragmentSource;
 import io.rowshard.storage.entry.Slice;
@@ -51,7 +51,8 @@ final class LargeEntry {
    * holds one such version at a time, so the result must not refer to it.
    */
   <T> CompletableFuture<T> readUnindexed(Function<Slice, T> extractor) {
-    MemoryPool.Reservation reservation = context.unindexedReads().reserve(/* ownerId= */ 0, MAX_UNINDEXED_BYTES);
+    MemoryPool.Reservation reservation =
+        context.unindexedReads().reserve(/* ownerId= */ 0, MAX_UNINDEXED_BYTES);
     return reservation
         .awaitGrant()
         .thenCompose(unused -> reader.loadOnlyValue(partition, sectionIndex, priority))

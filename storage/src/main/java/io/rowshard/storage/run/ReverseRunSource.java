@@ -1,10 +1,10 @@
 package io.rowshard.storage.run;
 
-import io.rowshard.runtime.MemoryPool;
 import static io.rowshard.segment.RunFiles.Priority.FOREGROUND;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryCursor;

@@ -1,6 +1,5 @@
 package io.rowshard.storage.run;
 
-import io.rowshard.runtime.MemoryPool;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,6 +10,7 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.RunSample;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.Direction;

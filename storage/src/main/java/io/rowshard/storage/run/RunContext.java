@@ -1,9 +1,9 @@
 package io.rowshard.storage.run;
 
-import io.rowshard.runtime.MemoryPool;
 import io.micrometer.core.instrument.Counter;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.segment.RunFiles;
 import io.rowshard.storage.entry.ByteBuilder;
 import java.util.concurrent.CompletableFuture;
