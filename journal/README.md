@@ -46,6 +46,9 @@ Add each new design entry or measurement to the index below.
 - [Fingerprints of idempotency keys](design/server/idempotency-fingerprints.md)
 - [Admission of reads](design/server/read-admission.md)
 - [One admission component for the server](design/server/server-admission.md)
+- [Quotas](design/server/quotas.md)
+- [Sharing a server between tables](design/server/table-fairness.md)
+- [One memory pool](design/server/memory-pool.md)
 - [Session memory](design/server/session-memory.md)
 
 ### Log

@@ -78,6 +78,12 @@ final class BurstLimiter {
       neighborIdleNanos = nowNanos + MAX_NEIGHBOR_IDLE_NANOS;
     }
     double maxDemandBytes = tenants.stream().mapToDouble(Tenant::getDemandBytes).max().orElse(0);
+    long fairBytes =
+        tenants.stream()
+            .filter(tenant -> !tenant.isBursting)
+            .mapToLong(tenant -> tenant.inFlightBytes)
+            .max()
+            .orElse(0);
     for (Tenant tenant : tenants) {
       tenant.isBursting =
           tenant.getDemandBytes() >= MIN_LOAD_FRACTION * maxDemandBytes
@@ -86,9 +92,9 @@ final class BurstLimiter {
           tenant.isBursting
               && nowNanos < neighborIdleNanos
               && tenant.getOldestRowAgeNanos(nowNanos) < MAX_ROW_AGE_NANOS;
-      if (!tenant.isBursting) {
-        tenant.burstLimitBytes = MIN_LIMIT_BYTES;
-      }
+      // A server that is slow without the burst must not starve it.
+      tenant.burstLimitBytes =
+          tenant.isBursting ? Math.max(tenant.burstLimitBytes, fairBytes) : MIN_LIMIT_BYTES;
     }
     if (requestCount > 0 && tenants.stream().noneMatch(Tenant::isHeldBack)) {
       usualLatencyNanos +=

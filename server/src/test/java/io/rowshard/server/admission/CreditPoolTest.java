@@ -171,6 +171,18 @@ final class CreditPoolTest {
     assertThat(sendLoad(newcomer, 50_000, Duration.ofSeconds(2), true)).isFalse();
   }
 
+  @Test
+  void slowBurstGetsAsMuchInFlightAsAnotherTableHas() {
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(sendLoad(newcomer, 100_000, Duration.ofSeconds(1), true)).isTrue();
+    var unused = pool.startRequest(createClient(TABLE_ID + 1), 20 * MIN_CREDIT_BYTES);
+
+    LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, process.getMonotonicNanos()));
+    simulation.runFor(Duration.ofMillis(200));
+
+    assertThat(grants).hasSize(20);
+  }
+
   /** Sends a slow request every 10 ms, and returns whether the last one was limited. */
   private boolean sendLoad(
       ClientAccount client, int requestBytes, Duration duration, boolean hasReader) {

@@ -16,8 +16,8 @@ keeps its snapshot and its next column for 30 s, and reserves memory again for i
 
 **Remaining risk.** A read still restarts if that pool is full, if a memtable with a large part of its row is flushed while it is suspended, or if the row is in a run of format version 1.
 
-**Open.** A read is not suspended while its page is being sent. With `memory=256MiB`, 20 readers of a 6 MB row with 600 cells that shared 20 Mbit/s made a fast client's gets of that row time out.
-`LargeRowTest.fastClientReadsWithinItsTimeoutWhileASlowOneReceivesAPage` shows the presumed cause, and is expected to fail.
+**A second cause.** A read was not suspended while its page was being sent. With `memory=256MiB`, 20 readers of a 6 MB row with 600 cells that shared 20 Mbit/s made a fast client's gets of that row time out.
+`LargeRowTest.fastClientReadsWithinItsTimeoutWhileASlowOneReceivesAPage` showed the presumed cause. Such a read is now suspended 6 s after its page was built, if others wait. The real run was not repeated.
 
 **Tests.** `ModelTest.matchesReferenceModelWithSuspendedReads`, and in `LargeRowTest`: `renewedReadKeepsItsMemoryWhileOthersWait`, `slowClientNeedsNoRestartWhileOthersWait`,
 `suspendedReadKeepsItsSnapshotAcrossARefusalAndACompaction` and `suspendedReadUsesAMemtableOnlyUntilItsFlush`.
