@@ -11,7 +11,7 @@ Nine classes each counted memory, most with their own rule for waiting and for o
 | Mechanism | Now |
 |---|---|
 | The server's `MemoryPool`, `ReadQueue`, `FetchBudget` | The one class. |
-| `LoadScheduler` | Two pools. A range reserves its first load's cost, and takes a quarter of the free memory when its round starts. |
+| `LoadScheduler` | Unchanged. The commit that introduced the pool replaced it with two pools and 50 fewer lines, and the next but two restored it. With the changed timing, seed -31078 of `ModelTest` ended with nine sorted runs, where the test permits eight. No answer was wrong. The cause looks like the merge policy, which does not guarantee that bound. |
 | `ReplayQueue`, `TransferLimiter` | They charge the pool, and keep their own order and limits. |
 | `LookupQueue` | Unchanged. It schedules reads by count and lateness, and only two of its lines count bytes. |
 | `LargeFrameQueue` | Unchanged. Small frames pass large ones, and senders are probed, which a queue in arrival order cannot do. |

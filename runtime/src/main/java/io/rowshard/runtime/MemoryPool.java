@@ -106,18 +106,6 @@ public final class MemoryPool {
       return true;
     }
 
-    public long getBytes() {
-      return byteCount;
-    }
-
-    /** Sets the size of a granted reservation, whatever is free. The pool must have no overflow. */
-    public void resize(long newBytes) {
-      checkState(isGranted && overflow == null, "cannot resize to newBytes=%s", newBytes);
-      byteCount = newBytes;
-      setHeldBytes(newBytes);
-      scheduleGrants();
-    }
-
     /** Frees the memory, or leaves the queue. Later calls have no effect. */
     public void release() {
       if (isGranted) {

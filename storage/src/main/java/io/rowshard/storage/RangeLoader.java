@@ -3,7 +3,6 @@ package io.rowshard.storage;
 import com.google.common.primitives.Longs;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteBatch;
-import io.rowshard.runtime.MemoryPool;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.run.BatchLookup;
 import io.rowshard.storage.run.CellRequest;
@@ -22,10 +21,6 @@ import org.jspecify.annotations.Nullable;
  * Serves one range's loads in rounds, one round at a time. A round reads for the current mutation
  * of each waiting batch, and divides the rest of its memory among them for read-ahead. A load that
  * waits holds nothing but a cursor. Confined to the event loop.
- *
- * <p>A round takes a quarter of the free memory, until its reads have ended and its last load is
- * closed. Rounds therefore shrink as more ranges load, and a small load does not wait behind large
- * ones. A mutation that needs much more gets an <em>exclusive</em> round, one at a time.
  */
 final class RangeLoader {
   /** About 8,000 cells. More would share more blocks, but delay the first mutation further. */
@@ -38,14 +33,11 @@ final class RangeLoader {
 
   private final RangeState state;
   private final CellResolver resolver;
-  private final LoadResources resources;
+  private final LoadScheduler scheduler;
   private final BatchLookup.Context lookupContext;
   private final Function<Namespace, @Nullable CombinedFilter> filters;
   private final Set<BatchLoad> waitingLoads = new LinkedHashSet<>();
   private @Nullable Subscription running;
-
-  /** Set from the request of a round's memory until that round starts. */
-  private MemoryPool.@Nullable Reservation nextMemory;
 
   /** Falls when a round had to discard what it read ahead, and rises when it did not. */
   private long readAheadBytes = MAX_READ_AHEAD_BYTES;
@@ -62,13 +54,13 @@ final class RangeLoader {
   RangeLoader(
       RangeState state,
       CellResolver resolver,
-      LoadResources resources,
+      LoadScheduler scheduler,
       Function<Namespace, @Nullable CombinedFilter> filters) {
     this.state = state;
     this.resolver = resolver;
-    this.resources = resources;
+    this.scheduler = scheduler;
     this.filters = filters;
-    lookupContext = resources.createLookupContext();
+    lookupContext = scheduler.createLookupContext();
   }
 
   RangeStore.Load startLoad(WriteBatch batch) {
@@ -87,59 +79,29 @@ final class RangeLoader {
   }
 
   private void updateQueue() {
-    if (waitingLoads.isEmpty() && nextMemory != null) {
-      nextMemory.release();
-      nextMemory = null;
-    } else if (!waitingLoads.isEmpty() && running == null && nextMemory == null) {
-      MemoryPool pool = selectPool();
-      MemoryPool.Reservation memory = pool.reserve(state.rangeId, getReservationBytes(pool));
-      nextMemory = memory;
-      state
-          .engine
-          .loop()
-          .observe(
-              memory.awaitGrant(),
-              granted -> resources.roundStarts.execute(() -> useMemory(pool, memory)),
-              released -> {});
+    if (waitingLoads.isEmpty()) {
+      scheduler.remove(this);
+    } else if (running == null) {
+      scheduler.enqueue(this);
     }
   }
 
   /** Returns the least memory for a shared round. A load must be waiting. */
-  private long getRequiredBytes() {
+  long getRequiredBytes() {
     BatchLoad first = waitingLoads.iterator().next();
     return first.needsExclusiveRound ? Long.MAX_VALUE : first.getCostBytes();
   }
 
-  private MemoryPool selectPool() {
-    return getRequiredBytes() > resources.sharedRounds.getLimitBytes() / 16
-        ? resources.exclusiveRounds
-        : resources.sharedRounds;
-  }
-
-  private long getReservationBytes(MemoryPool pool) {
-    long costBytes = waitingLoads.iterator().next().getCostBytes();
-    return pool == resources.sharedRounds ? costBytes : costBytes + LoadRound.MAX_VALUE_BYTES;
-  }
-
-  private void useMemory(MemoryPool pool, MemoryPool.Reservation memory) {
-    if (memory != nextMemory) {
-      return;
-    }
-    nextMemory = null;
-    if (pool != selectPool() || getReservationBytes(pool) > memory.getBytes()) {
-      memory.release(); // Another load has become the first.
-      updateQueue();
-      return;
-    }
-    memory.resize(Math.max(memory.getBytes(), (memory.getBytes() + pool.getFreeBytes()) / 4));
-    startRound(memory);
+  /** Returns the memory for an exclusive round. A load must be waiting. */
+  long getExclusiveBytes() {
+    return waitingLoads.iterator().next().getCostBytes() + LoadRound.MAX_VALUE_BYTES;
   }
 
   /**
    * Starts a round for the first waiting load. Unless that load needs all its memory for values, it
    * also serves later loads and reads ahead, as far as {@code memory} allows.
    */
-  private void startRound(MemoryPool.Reservation memory) {
+  void startRound(LoadScheduler.Reservation memory) {
     state.engine.metrics().loads.increment();
     BatchLoad first = waitingLoads.iterator().next();
     LoadRound round =
@@ -175,7 +137,7 @@ final class RangeLoader {
     return ReadAhead.addLaterMutations(state, round, batches, readAheadLimitBytes)
         .thenCompose(
             unused -> {
-              started.memory.resize(Math.min(started.memory.getBytes(), round.getMemoryBytes()));
+              started.memory.shrinkTo(round.getMemoryBytes());
               return round.readCells(lookupContext, filters);
             })
         .thenCompose(
@@ -223,14 +185,14 @@ final class RangeLoader {
   /** A round and the open loads that use it. */
   private final class Subscription {
     final LoadRound round;
-    final MemoryPool.Reservation memory;
+    final LoadScheduler.Reservation memory;
     final boolean hasLargestValues;
     final Set<BatchLoad> loads = new LinkedHashSet<>();
 
     /** True from the end of the round's reads until its release. */
     private boolean isPinned;
 
-    Subscription(LoadRound round, MemoryPool.Reservation memory, boolean hasLargestValues) {
+    Subscription(LoadRound round, LoadScheduler.Reservation memory, boolean hasLargestValues) {
       this.round = round;
       this.hasLargestValues = hasLargestValues;
       this.memory = memory;
