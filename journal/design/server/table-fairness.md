@@ -46,6 +46,7 @@ The fourth row and the last three ran on a slightly later commit, while the host
 
 - **The loop's lag as the signal.** At a mean lag of 2.6 ms, reads still took 50 ms. The latency of writes covers all threads and the followers.
 - **Every new load was a burst.** With a usual rate over five minutes, the steady writers were limited too, and waited 15 s. Only a table with a quarter of the largest demand now counts, and a load that is never held back becomes usual within a minute.
+- **The limit halved a backfill on busy disks.** `DiskBandwidthScenarioTest` measured 46% of their bandwidth, and requires 80%. A table whose requests are mostly above 32 KiB is now left to the commit window, which adds more delay. This came after the real runs.
 - **On the starved host, the limit fell to its minimum without helping anyone.** The burst got 1,300 rows/s and failed 0.6 million writes. It now keeps as much in flight as the busiest other table. That came after the runs, and only a unit test covers it.
 
 ## What stands in the way

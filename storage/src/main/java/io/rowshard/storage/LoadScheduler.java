@@ -4,10 +4,10 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.runtime.CoalescedTask;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.storage.run.BatchLookup;
 import io.rowshard.storage.run.BlockBufferPool;
 import io.rowshard.storage.run.LookupQueue;
-import io.rowshard.runtime.MemoryPool;
 import java.util.LinkedHashSet;
 import java.util.Set;
 

@@ -12,7 +12,8 @@ import java.util.Collection;
  * saturated. As in LEDBAT, a burst's bytes in flight therefore follow the delay that it adds.
  *
  * <p>That costs the burst throughput. So the limit never applies to a tenant's usual load, to a
- * burst that is alone, or to rows near their deadline. See journal/design/server/table-fairness.md.
+ * burst that is alone, or to rows near their deadline. Bulk writers have the log's commit window
+ * instead. See journal/design/server/table-fairness.md.
  */
 final class BurstLimiter {
   static final long MIN_LIMIT_BYTES = 64 << 10;
@@ -78,6 +79,16 @@ final class BurstLimiter {
       neighborIdleNanos = nowNanos + MAX_NEIGHBOR_IDLE_NANOS;
     }
     double maxDemandBytes = tenants.stream().mapToDouble(Tenant::getDemandBytes).max().orElse(0);
+    for (Tenant tenant : tenants) {
+      tenant.isBursting =
+          !tenant.isBulkWriter()
+              && tenant.getDemandBytes() >= MIN_LOAD_FRACTION * maxDemandBytes
+              && tenant.getRateRatio(nowNanos - startNanos) > MIN_RATE_RATIO;
+      tenant.isLimited =
+          tenant.isBursting
+              && nowNanos < neighborIdleNanos
+              && tenant.getOldestRowAgeNanos(nowNanos) < MAX_ROW_AGE_NANOS;
+    }
     long fairBytes =
         tenants.stream()
             .filter(tenant -> !tenant.isBursting)
@@ -85,13 +96,6 @@ final class BurstLimiter {
             .max()
             .orElse(0);
     for (Tenant tenant : tenants) {
-      tenant.isBursting =
-          tenant.getDemandBytes() >= MIN_LOAD_FRACTION * maxDemandBytes
-              && tenant.getRateRatio(nowNanos - startNanos) > MIN_RATE_RATIO;
-      tenant.isLimited =
-          tenant.isBursting
-              && nowNanos < neighborIdleNanos
-              && tenant.getOldestRowAgeNanos(nowNanos) < MAX_ROW_AGE_NANOS;
       // A server that is slow without the burst must not starve it.
       tenant.burstLimitBytes =
           tenant.isBursting ? Math.max(tenant.burstLimitBytes, fairBytes) : MIN_LIMIT_BYTES;

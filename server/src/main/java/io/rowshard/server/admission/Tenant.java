@@ -3,6 +3,7 @@ package io.rowshard.server.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import io.rowshard.protocol.Limits;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -34,17 +35,28 @@ final class Tenant {
   /** The requests' bytes, each decayed exponentially with its age. */
   private double recentBytes;
 
+  /** The part of {@link #recentBytes} in requests above the size of two small credits. */
+  private double recentBulkBytes;
+
   /** The same over a longer time, which stands still while the tenant {@link #isHeldBack}. */
   private double usualBytes;
 
   void recordRequest(int byteCount) {
     recentBytes += byteCount;
+    recentBulkBytes += byteCount > 2 * Limits.MIN_CREDIT_BYTES ? byteCount : 0;
     usualBytes += isHeldBack() ? 0 : byteCount;
   }
 
   void decayRates(long elapsedNanos) {
-    recentBytes *= StrictMath.exp(-(double) elapsedNanos / RECENT_NANOS);
+    double recentFactor = StrictMath.exp(-(double) elapsedNanos / RECENT_NANOS);
+    recentBytes *= recentFactor;
+    recentBulkBytes *= recentFactor;
     usualBytes *= isHeldBack() ? 1 : StrictMath.exp(-(double) elapsedNanos / USUAL_NANOS);
+  }
+
+  /** The log's commit window already bounds the delay that large requests add. */
+  boolean isBulkWriter() {
+    return recentBulkBytes > recentBytes / 2;
   }
 
   boolean isHeldBack() {

@@ -21,10 +21,10 @@ import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.runtime.StepTimer;
 import io.rowshard.server.ServerContext;
 import io.rowshard.server.ServerMetrics;
-import io.rowshard.server.admission.MemoryPool;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.write.PageLogger;
 import io.rowshard.storage.StandbySink;
@@ -232,7 +232,7 @@ final class TablePuller {
 
     void sendRequest() {
       dueNanosByServer.put(server, Long.MAX_VALUE);
-      memory.reserve(byteLimit);
+      memory.charge(byteLimit);
       loop.observe(
           getChannel(server)
               .callWhileResponsive(

@@ -19,6 +19,7 @@ final class CreditPoolTest {
   private static final int MAX_LIMIT_BYTES = 16 << 20;
   private static final int GRANTS_AT_MIN_LIMIT = (int) MIN_LIMIT_BYTES / MIN_CREDIT_BYTES;
   private static final int TABLE_ID = 1;
+  private static final int SMALL_REQUEST_BYTES = 5_000;
 
   private record Grant(ClientAccount client, long oldestRowNanos, int byteCount) {}
 
@@ -183,18 +184,23 @@ final class CreditPoolTest {
     assertThat(grants).hasSize(20);
   }
 
-  /** Sends a slow request every 10 ms, and returns whether the last one was limited. */
+  /**
+   * Sends {@code byteCount} in slow requests every 10 ms, and returns whether the last one was
+   * limited.
+   */
   private boolean sendLoad(
-      ClientAccount client, int requestBytes, Duration duration, boolean hasReader) {
+      ClientAccount client, int byteCount, Duration duration, boolean hasReader) {
     ClientAccount reader = createClient(TABLE_ID + 2);
     boolean isLimited = false;
     for (long i = duration.toMillis() / 10; i > 0; i--) {
       if (hasReader) {
         pool.recordRead(reader);
       }
-      CreditPool.Request request = pool.startRequest(client, requestBytes);
-      isLimited = request.isLimited();
-      pool.finishRequest(request, 0, 10 * BurstLimiter.TARGET_DELAY_NANOS);
+      for (int sentBytes = 0; sentBytes < byteCount; sentBytes += SMALL_REQUEST_BYTES) {
+        CreditPool.Request request = pool.startRequest(client, SMALL_REQUEST_BYTES);
+        isLimited = request.isLimited();
+        pool.finishRequest(request, 0, 10 * BurstLimiter.TARGET_DELAY_NANOS);
+      }
       simulation.runFor(Duration.ofMillis(10));
     }
     return isLimited;
