@@ -278,6 +278,18 @@ public final class RowshardClient implements AutoCloseable {
   }
 
   /**
+   * Waits until the standby of {@code table} has every write that was saved before this call, which
+   * takes about two seconds. A worker that calls {@link #flush} and then this before each
+   * checkpoint can replay from that checkpoint after a promotion. It needs the grant {@code write}.
+   *
+   * @throws RowshardException with {@code TIMEOUT} after the delivery timeout, or {@code
+   *     INVALID_ARGUMENT} unless the table is a primary
+   */
+  public void waitUntilStandbyApplied(String table) {
+    Blocking.await(core.getAdmin().getReplications().waitUntilStandbyApplied(table));
+  }
+
+  /**
    * Divides the keys of {@code cursor} among consumers, with about the same number of ranges in
    * each part. There are fewer than {@code consumerCount} parts if it covers fewer ranges.
    */

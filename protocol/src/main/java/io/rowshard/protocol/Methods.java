@@ -46,6 +46,8 @@ import io.rowshard.protocol.proto.ReadClockResponse;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.protocol.proto.RegisterResponse;
 import io.rowshard.protocol.proto.ScanRequest;
+import io.rowshard.protocol.proto.StandbyPositionRequest;
+import io.rowshard.protocol.proto.StandbyPositionResponse;
 import io.rowshard.protocol.proto.StandbyProgressRequest;
 import io.rowshard.protocol.proto.StandbyProgressResponse;
 import io.rowshard.protocol.proto.SweepRequest;
@@ -159,6 +161,15 @@ public final class Methods {
           new HeapLimitedCodec<>(ReadChangesRequest.getDescriptor(), ReadChangesRequest.parser()),
           Codec.of(ReadChangesResponse.parser()),
           MAX_MAP_REQUEST_BYTES);
+
+  public static final Method<StandbyPositionRequest, StandbyPositionResponse> GET_STANDBY_POSITION =
+      new Method<>(
+          62,
+          "GetStandbyPosition",
+          Role.CLIENT,
+          Codec.of(StandbyPositionRequest.parser()),
+          Codec.of(StandbyPositionResponse.parser()),
+          MAX_SMALL_REQUEST_BYTES);
 
   public static final Method<GetMapRequest, GetMapResponse> GET_MAP =
       new Method<>(

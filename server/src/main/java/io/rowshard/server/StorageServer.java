@@ -35,6 +35,7 @@ import io.rowshard.server.membership.MapService;
 import io.rowshard.server.membership.Membership;
 import io.rowshard.server.read.ReadGate;
 import io.rowshard.server.read.ReadProcessor;
+import io.rowshard.server.standby.StandbyPositionService;
 import io.rowshard.server.write.CreditService;
 import io.rowshard.server.write.DelayBudget;
 import io.rowshard.storage.StorageEngines;
@@ -217,6 +218,8 @@ public final class StorageServer {
         (request, responder) ->
             server.dispatchRequest(
                 responder, host -> host.getChanges().handleRead(request, responder)));
+    clientRpc.register(
+        Methods.GET_STANDBY_POSITION, new StandbyPositionService(context)::handleRequest);
     clientRpc.register(Methods.ADMIN, admin::forwardCommand);
     clientRpc.register(Methods.GET_METRICS, admin::getMetrics);
     peerRpc.register(Methods.FETCH_MAP, mapService::handleFetch);

@@ -177,6 +177,13 @@ public final class Operation<T> {
     }
   }
 
+  /** Ends an attempt that has not failed, but must be repeated. A timeout names {@code reason}. */
+  public void pollAgain(long delayNanos, String reason) {
+    lastFailure = reason;
+    lastUnavailableReason = reason;
+    scheduleAttempt(context.getNowNanos() + delayNanos);
+  }
+
   /** Ends an attempt whose route is obsolete. Only a change of its range starts the next one. */
   public void awaitRangeChange(IOException failure) {
     lastFailure = String.valueOf(failure.getMessage());

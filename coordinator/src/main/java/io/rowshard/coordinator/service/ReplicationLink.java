@@ -200,7 +200,12 @@ final class ReplicationLink {
     peerReport = report;
     peerFailure = null;
     if (ReplicationRoles.isSource(table.getInfo())) {
-      metadata.putStandbyRecord(table, report.getStandby());
+      StandbyRecord.Builder standby = report.getStandby().toBuilder();
+      // After a rollback, the standby's position may be one of a lost future.
+      if (metadata.getTickTerms().findTermId(standby.getPosition()) != standby.getTermId()) {
+        standby.clearPosition().clearTermId();
+      }
+      metadata.putStandbyRecord(table, standby.build());
       return;
     }
     purges.recordSource(report);
@@ -262,6 +267,14 @@ final class ReplicationLink {
           standby.toBuilder()
               .setWatermarkMillis(Math.max(standby.getWatermarkMillis(), watermarkMillis))
               .build());
+    }
+    StandbyRecord stored = table.record.getStandby();
+    if (summary.isComplete()
+        && summary.termId() != 0
+        && summary.position() > stored.getPosition()) {
+      metadata.putStandbyRecord(
+          table,
+          stored.toBuilder().setPosition(summary.position()).setTermId(summary.termId()).build());
     }
     try {
       if (summary.isComplete()) {

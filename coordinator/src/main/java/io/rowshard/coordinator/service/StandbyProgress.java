@@ -2,6 +2,7 @@ package io.rowshard.coordinator.service;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Iterables;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.metadata.Table;
@@ -29,10 +30,15 @@ final class StandbyProgress {
 
   /**
    * The lowest values among the ranges. One without an answer has position 0 and the stored
-   * watermark.
+   * watermark. {@code termId} is 0 unless all have the same.
    */
   record Summary(
-      int unknownCount, int copyingCount, long position, long watermarkMillis, String problem) {
+      int unknownCount,
+      int copyingCount,
+      long position,
+      long termId,
+      long watermarkMillis,
+      String problem) {
     boolean isComplete() {
       return unknownCount == 0 && copyingCount == 0;
     }
@@ -103,6 +109,7 @@ final class StandbyProgress {
     int copyingCount = 0;
     long position = Long.MAX_VALUE;
     long watermarkMillis = Long.MAX_VALUE;
+    Set<Long> termIds = new HashSet<>();
     String problem = "";
     for (Range range : table.ranges) {
       Answer answer = answers.get(range.id);
@@ -111,6 +118,7 @@ final class StandbyProgress {
           answer != null && isKnown ? answer.progress : RangeProgress.getDefaultInstance();
       unknownCount += isKnown ? 0 : 1;
       copyingCount += progress.getCopying() ? 1 : 0;
+      termIds.add(progress.getTermId());
       position = Math.min(position, progress.getPosition());
       watermarkMillis = Math.min(watermarkMillis, progress.getWatermarkMillis());
       if (problem.isEmpty()) {
@@ -124,6 +132,7 @@ final class StandbyProgress {
         unknownCount,
         copyingCount,
         position,
+        termIds.size() == 1 ? Iterables.getOnlyElement(termIds) : 0,
         Math.max(watermarkMillis, table.record.getStandby().getWatermarkMillis()),
         problem);
   }

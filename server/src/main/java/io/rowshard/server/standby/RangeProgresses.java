@@ -7,6 +7,7 @@ import io.rowshard.protocol.proto.SourceSpan;
 import io.rowshard.protocol.proto.StandbyProgressResponse.RangeProgress;
 import io.rowshard.server.range.Range;
 import io.rowshard.storage.StandbySink;
+import java.util.List;
 
 /** Reads the cursor of a readable range of a standby table. */
 public final class RangeProgresses {
@@ -23,11 +24,14 @@ public final class RangeProgresses {
             .setRangeId(range.getId())
             .setPosition(Long.MAX_VALUE)
             .setWatermarkMillis(Long.MAX_VALUE);
-    for (SourceSpan span : range.listSourceSpans()) {
+    List<SourceSpan> spans = range.listSourceSpans();
+    lowest.setTermId(spans.get(0).getProgress().getTermId());
+    for (SourceSpan span : spans) {
       SourceProgress progress = span.getProgress();
       lowest
           .setPosition(Math.min(lowest.getPosition(), progress.getPosition()))
           .setWatermarkMillis(Math.min(lowest.getWatermarkMillis(), progress.getWatermarkMillis()))
+          .setTermId(progress.getTermId() == lowest.getTermId() ? progress.getTermId() : 0)
           .setCopying(lowest.getCopying() || progress.hasCopyPoint());
     }
     return lowest;

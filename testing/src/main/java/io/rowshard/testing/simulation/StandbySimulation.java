@@ -335,6 +335,17 @@ public final class StandbySimulation {
     }
     simulation.schedule(choices.chooseDuration(50, 500), this::probeSites);
     Site site = choices.chooseElement(sites);
+    if (choices.isChosen(0.2)) {
+      long startMillis = workload.getNowMillis();
+      site.getReplications()
+          .waitUntilStandbyApplied(TABLE)
+          .thenRun(
+              () -> {
+                counts.increment("standby.confirmed_waits");
+                IntStream.range(0, 5)
+                    .forEach(index -> workload.probeRow(getPeer(site), startMillis));
+              });
+    }
     site.getReplications()
         .getStatus(TABLE)
         .thenAccept(

@@ -66,6 +66,9 @@ final class StandbyProcessTest {
       Row largeRow = eastClient.get(TABLE, LARGE_KEY).orElseThrow();
       Instant start = Instant.now();
       writeEventsUntil(eastClient, () -> getWatermark(westClient).orElseThrow().isAfter(start));
+      eastClient.flush();
+      eastClient.waitUntilStandbyApplied(TABLE);
+      int checkpointEvent = eventCount;
       writeEvents(eastClient);
       east.kill(east.getNodes());
 
@@ -83,6 +86,8 @@ final class StandbyProcessTest {
               .toList();
       westClient.flush();
 
+      assertThat(replays.subList(0, checkpointEvent))
+          .allMatch(replay -> replay.join().isDuplicate());
       assertThat(windowStartMillis).isGreaterThan(start.toEpochMilli());
       assertThat(
               Maps.filterValues(savedMillisByEvent, millis -> millis < windowStartMillis).keySet())

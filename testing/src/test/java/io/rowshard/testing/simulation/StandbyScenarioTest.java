@@ -104,6 +104,35 @@ class StandbyScenarioTest {
   }
 
   @Test
+  void writerWaitsUntilTheStandbyHasItsWrites() {
+    AsyncReplications writer = primary.client.getAdmin().getReplications();
+    assertFailure(writer.waitUntilStandbyApplied(TABLE), "has no standby");
+    createStandby();
+    assertFailure(admin.getReplications().waitUntilStandbyApplied(TABLE), "read-only standby");
+    partitionSites();
+    primary.save(createPut("checkpointed"));
+    assertFailure(writer.waitUntilStandbyApplied(TABLE), "the other cluster does not answer");
+    primary.network.heal();
+    simulation.await(writer.waitUntilStandbyApplied(TABLE));
+    partitionSites();
+    simulation.await(promoteStandby(/* force= */ true));
+
+    assertThat(readStandbyValue()).isEqualTo("checkpointed");
+  }
+
+  @Test
+  void positionOfALostFutureConfirmsNoWrite() {
+    createStandby();
+    Runnable rollback = primary.cluster.prepareRollback();
+    simulation.runFor(Duration.ofMinutes(2));
+    rollback.run();
+    ClientCore writer = primary.addClient("writer", Scenario.DELIVERY_TIMEOUT);
+    simulation.await(writer.write(createPut("unreplicated")));
+
+    assertFailure(writer.getAdmin().getReplications().waitUntilStandbyApplied(TABLE), "exceeded");
+  }
+
+  @Test
   void streamReadersGetNoChangeForAnIdempotencyKeyAlone() {
     createStandby();
     ScenarioReader reader = new ScenarioReader(primary, StartPosition.LATEST);

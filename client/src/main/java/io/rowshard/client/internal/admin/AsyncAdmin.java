@@ -274,7 +274,7 @@ public final class AsyncAdmin {
   }
 
   public AsyncReplications getReplications() {
-    return new AsyncReplications(this);
+    return new AsyncReplications(this, cluster, serverCalls);
   }
 
   public CompletableFuture<Void> dropTable(String table) {

@@ -1,15 +1,24 @@
 package io.rowshard.client.internal.admin;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.ReplicationStatus;
 import io.rowshard.client.ReplicationStatus.Role;
 import io.rowshard.client.internal.Operation;
+import io.rowshard.client.internal.routing.Cluster;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.Replication;
 import io.rowshard.protocol.proto.ReplicationCommand;
 import io.rowshard.protocol.proto.ReplicationReport;
+import io.rowshard.protocol.proto.StandbyPositionRequest;
+import io.rowshard.protocol.proto.StandbyPositionResponse;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.runtime.Address;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,14 +26,83 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The commands of {@link AsyncAdmin} on standby tables. Thread-safe. */
 public final class AsyncReplications {
-  private final AsyncAdmin admin;
+  /** A server holds a request until its next call to the coordinator has ended. */
+  private static final long POSITION_WAIT_NANOS = SECONDS.toNanos(3);
 
-  AsyncReplications(AsyncAdmin admin) {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+  private final AsyncAdmin admin;
+  private final Supplier<Cluster> cluster;
+  private final ServerCalls serverCalls;
+
+  AsyncReplications(AsyncAdmin admin, Supplier<Cluster> cluster, ServerCalls serverCalls) {
     this.admin = admin;
+    this.cluster = cluster;
+    this.serverCalls = serverCalls;
+  }
+
+  /** Completes once the standby has committed every write that was saved before this call. */
+  public CompletableFuture<Void> waitUntilStandbyApplied(String table) {
+    requireNonNull(table, "table");
+    return admin.runOperation(
+        "waitUntilStandbyApplied of table=" + table, new StandbyWait(table)::startAttempt);
+  }
+
+  /** Stays with the table and the end position that it found first. */
+  private final class StandbyWait {
+    private final String table;
+    private int tableId;
+    private StandbyPositionResponse first = StandbyPositionResponse.getDefaultInstance();
+
+    StandbyWait(String table) {
+      this.table = table;
+    }
+
+    void startAttempt(Operation<Void> operation) {
+      if (tableId != 0) {
+        askServer(operation);
+        return;
+      }
+      operation.refreshTables(
+          () -> {
+            TableInfo info = cluster.get().cache().getTable(table);
+            if (info == null) {
+              operation.fail(ErrorCode.TABLE_NOT_FOUND, "the table does not exist");
+            } else {
+              tableId = info.getTableId();
+              askServer(operation);
+            }
+          });
+    }
+
+    private void askServer(Operation<Void> operation) {
+      operation.await(
+          serverCalls.callAnyServer(
+              Methods.GET_STANDBY_POSITION,
+              StandbyPositionRequest.newBuilder().setTableId(tableId).build(),
+              POSITION_WAIT_NANOS,
+              operation.getRequestTimeoutNanos()),
+          response -> {
+            if (response.getReplicationId() != first.getReplicationId()
+                || response.getGeneration() != first.getGeneration()) {
+              first = response;
+            }
+            if (response.getAppliedPosition() >= first.getEndPosition()) {
+              operation.complete(null);
+            } else {
+              operation.pollAgain(
+                  POLL_INTERVAL_NANOS,
+                  response.getProblem().isEmpty()
+                      ? "the standby has not caught up yet"
+                      : response.getProblem());
+            }
+          });
+    }
   }
 
   public CompletableFuture<Void> createReplication(String table, String sourceServers) {
