@@ -3,7 +3,7 @@
 ## Problem
 
 The aim was 1.5 times the rows per CPU second of `1a56ca9f` in the equilibrium shape, and 18,000 at day 30. Background work was the larger half of the gap.
-**The changes here gain 4 to 10% in that shape, and reach neither aim.**
+**The changes here gained 4 to 10% in that shape, and reach neither aim.** About 2 of those points came from a [cache of open files](#the-cache-of-open-files) that was then removed. Every figure of `01598700` includes it.
 
 All figures are from three servers at 20,000 rows/s, on a 32-core Xeon guest with a load average of 20 to 90. Only clusters that ran at the same time are compared.
 Single functions are from async-profiler with kernel stacks, over 26 s.
@@ -26,7 +26,7 @@ They change different functions, which the profile separates. Each line is one p
 
 | Change | Where | Before | After |
 |---|---|---|---|
-| Holders keep recently used run files open, also while they are recycled | Opening and closing | 1.52 | 0.15 |
+| Holders keep recently used run files open, also while they are recycled (removed) | Opening and closing | 1.52 | 0.15 |
 | Checkpoints have varints (format 4) | LZ4 in flushes | 2.48 | 1.88 |
 | | KB per flush | 169 | 158 |
 | A session's slot has the index of its outcomes, instead of a map | Creating checkpoints | 1.86 | **2.19** |
@@ -47,10 +47,16 @@ Together, `01598700` against its parent `6eb61119`, in three simultaneous pairs 
 
 - **The index of outcomes made checkpoints slower.** The map had visited sessions in the order of their allocation, which the CPU prefetches. A session's outcome is five dependent
   loads, so the remedy was not to touch those objects at all.
-- **Open files first expired after ten idle seconds.** The simulation's check for leaked files needs an instant without any, and 3 of 80 seeds had none. A holder now closes
-  them all after a second in which none was reused. That is simpler, but the pairs above precede it.
-- **An open file hides its deletion by another program** until the rename after an upload. The holder then copies the upload to a new file.
 - **Flushing five ranges at once**, to share warm caches and wake-ups, seemed to save 5%. But the prototype also flushed a quarter less often, which explains that gain.
+
+## The cache of open files
+
+Commit `ffaee981` is the last version of `OpenFileCache`. It saved 1.4 µs per row in the equilibrium shape. Production would gain an estimated 0.5, because it has fewer uploads, and its reads spread over thousands of files.
+
+- The simulation's check for leaked files needs an instant without any open run. With an expiry after ten idle seconds, 3 of 80 seeds failed it. Closing all files after a second without a reuse left 1 of 60.
+- An open file hides its deletion by another program. An upload needed a second path that copies it to a new file, and the tests that delete replicas came to depend on the expiry's timing.
+
+That gain does not pay for a weaker check and a second path, so the cache was removed.
 
 ## Not built
 

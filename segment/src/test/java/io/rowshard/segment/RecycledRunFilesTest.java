@@ -160,23 +160,6 @@ class RecycledRunFilesTest {
     assertThat(holder.getFileName(file.getFileId())).endsWith(".run");
   }
 
-  /** The holder still has the file open, so it notices the deletion only at the rename. */
-  @Test
-  void uploadIntoADeletedRecycledFileIsDurable() {
-    start();
-    deleteRun(writeBlocks(2));
-    listRecycledNames().forEach(disk::deleteFile);
-    byte[] content = TestLog.createBody(1, 200_000);
-
-    FileInfo file = writeRun(content);
-    loseRenames();
-    restartCluster();
-
-    assertThat(holder.service.listFiles()).contains(file.getFileId());
-    assertThat(readRun(file)).isEqualTo(content);
-    assertThat(cluster.sumCounter("reads.failed")).isZero();
-  }
-
   @Test
   void abandonedUploadDeletesItsRecycledFile() {
     start();

@@ -35,7 +35,6 @@ public final class LocalDisk {
 
   final Disk files;
   final AlignedBufferPool buffers;
-  final OpenFileCache openRuns;
 
   private final SegmentContext context;
   private long totalBytes;
@@ -47,7 +46,6 @@ public final class LocalDisk {
     this.context = context;
     this.files = files;
     this.buffers = new AlignedBufferPool(files);
-    openRuns = new OpenFileCache(files);
     onSpaceMeasured(files.getSpace());
   }
 
@@ -132,7 +130,7 @@ public final class LocalDisk {
                 .submit(
                     Pool.DELETE,
                     () -> {
-                      openRuns.deleteFile(name);
+                      files.delete(name.toString());
                       return name;
                     }),
             deleted -> {},
@@ -192,14 +190,7 @@ public final class LocalDisk {
     context
         .loop()
         .observe(
-            context
-                .loop()
-                .submit(
-                    Pool.DISK_READ,
-                    () -> {
-                      openRuns.closeUnusedFiles();
-                      return files.getSpace();
-                    }),
+            context.loop().submit(Pool.DISK_READ, files::getSpace),
             this::onSpaceMeasured,
             failure -> {
               LOG.warn("Cannot measure the free disk space: {}", failure.toString());

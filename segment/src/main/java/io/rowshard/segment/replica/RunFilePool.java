@@ -168,7 +168,7 @@ final class RunFilePool {
   /** Blocks. */
   private List<RecycledFile> renameFiles(List<RecycledFile> files) throws IOException {
     for (RecycledFile file : files) {
-      disk.openRuns.renameFile(file.oldName, file.name);
+      disk.files.rename(file.oldName.toString(), file.name.toString());
     }
     disk.files.syncDirectory();
     return files;

@@ -192,12 +192,8 @@ public final class RunReplicaStore implements Scrubber.Store {
             IoClass.MAINTENANCE,
             byteCount,
             () -> {
-              // The directory's file is verified, which another program may have replaced.
-              disk.openRuns.closeFile(name);
-              try (OpenFileCache.Read read = disk.openRuns.startRead(name)) {
-                disk.buffers.release(
-                    readBlocks(name, read, offset / BLOCK_BYTES, (int) (byteCount / BLOCK_BYTES)));
-              }
+              disk.buffers.release(
+                  readBlocks(name, offset / BLOCK_BYTES, (int) (byteCount / BLOCK_BYTES)));
               return byteCount;
             });
   }
@@ -301,11 +297,7 @@ public final class RunReplicaStore implements Scrubber.Store {
   private ByteBuf readContent(ReplicaName name, long offset, int length) throws IOException {
     long firstBlockIndex = offset / CONTENT_BYTES;
     int blockCount = (int) (RunFormat.getBlockCount(offset + length) - firstBlockIndex);
-    ByteBuffer blocks;
-    try (OpenFileCache.Read read = disk.openRuns.startRead(name)) {
-      blocks = readBlocks(name, read, firstBlockIndex, blockCount);
-      read.keepOpen();
-    }
+    ByteBuffer blocks = readBlocks(name, firstBlockIndex, blockCount);
     ByteBuf content = context.allocator().ioBuffer(length + Integer.BYTES);
     int skippedBytes = (int) (offset % CONTENT_BYTES);
     for (int blockOffset = 0; content.writerIndex() < length; blockOffset += BLOCK_BYTES) {
@@ -332,13 +324,11 @@ public final class RunReplicaStore implements Scrubber.Store {
   }
 
   /** Returns verified blocks in a pooled buffer. Blocks. */
-  private ByteBuffer readBlocks(
-      ReplicaName name, OpenFileCache.Read read, long firstBlockIndex, int blockCount)
+  private ByteBuffer readBlocks(ReplicaName name, long firstBlockIndex, int blockCount)
       throws IOException {
     int byteCount = blockCount * BLOCK_BYTES;
     ByteBuffer blocks = disk.buffers.acquire(byteCount).limit(byteCount);
-    try {
-      Disk.File file = read.openFile();
+    try (Disk.File file = disk.files.open(name.toString(), Disk.Mode.DIRECT)) {
       if (readFile(name, file, firstBlockIndex * BLOCK_BYTES, blocks) < byteCount) {
         throw new RpcException(Code.CORRUPT, name + " is truncated");
       }

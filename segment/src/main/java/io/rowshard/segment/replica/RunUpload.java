@@ -32,8 +32,6 @@ final class RunUpload {
   /** A recycled file keeps its length if that pads the run by at most an eighth, and this much. */
   private static final int MAX_PADDING_BLOCK_COUNT = 16;
 
-  private static final int COPY_BUFFER_BYTES = 64 << 10;
-
   private final IoScheduler scheduler;
   private final LocalDisk disk;
   private final long fileId;
@@ -180,7 +178,7 @@ final class RunUpload {
   private Disk.File openFile() throws IOException {
     if (recycledName != null) {
       try {
-        Disk.File recycledFile = disk.openRuns.takeFile(recycledName);
+        Disk.File recycledFile = disk.files.open(recycledName.toString(), Disk.Mode.DIRECT);
         isRecycled = true;
         return recycledFile;
       } catch (NoSuchFileException e) {
@@ -212,42 +210,12 @@ final class RunUpload {
 
   private void publishFile(ReplicaName finalName) throws IOException {
     requireNonNull(file).sync();
-    if (!isRecycled) {
+    closeFile();
+    if (isRecycled) {
+      disk.files.rename(requireNonNull(recycledName).toString(), finalName.toString());
+    } else {
       disk.files.rename(partialName.toString(), finalName.toString());
       disk.files.syncDirectory();
-    } else if (!tryRenameRecycledFile(finalName)) {
-      copyToNewFile(requireNonNull(file));
-      publishFile(finalName);
-      return;
-    }
-    Disk.File publishedFile = requireNonNull(file);
-    file = null;
-    disk.openRuns.addFile(finalName, publishedFile);
-  }
-
-  /** Returns false if another program has deleted the file since it was opened. */
-  private boolean tryRenameRecycledFile(ReplicaName finalName) throws IOException {
-    try {
-      disk.files.rename(requireNonNull(recycledName).toString(), finalName.toString());
-      return true;
-    } catch (NoSuchFileException e) {
-      return false;
-    }
-  }
-
-  /** Replaces {@code deletedFile}, which is {@link #file}, with a copy under the partial name. */
-  private void copyToNewFile(Disk.File deletedFile) throws IOException {
-    Disk.File copy = disk.files.create(partialName.toString(), Disk.Mode.DIRECT);
-    file = copy;
-    isRecycled = false;
-    ByteBuffer blocks = disk.buffers.acquire(COPY_BUFFER_BYTES);
-    try (deletedFile) {
-      for (long offset = 0; offset < fileBlockCount * BLOCK_BYTES; offset += blocks.capacity()) {
-        deletedFile.read(offset, blocks.clear());
-        copy.write(offset, blocks.flip());
-      }
-    } finally {
-      disk.buffers.release(blocks);
     }
   }
 
