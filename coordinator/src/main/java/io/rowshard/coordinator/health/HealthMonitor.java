@@ -16,6 +16,7 @@ import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import io.rowshard.protocol.cluster.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -138,13 +139,39 @@ public final class HealthMonitor {
       server.lateReportCount = lateCounts.get(server.id);
       publishFailure(server);
     }
-    slowServerIds =
+    slowServerIds = chooseSlowServerIds(servers);
+  }
+
+  /**
+   * A server with a normal delay takes minutes to regain its capacity. It is listed meanwhile only
+   * if the unlisted servers span enough racks, because no file could be repaired otherwise.
+   */
+  private List<Integer> chooseSlowServerIds(List<Server> servers) {
+    List<Server> reduced =
         servers.stream()
             .filter(server -> server.health.capacity().isReduced())
             .sorted(Comparator.comparingDouble(server -> server.health.capacity().share()))
             .limit(servers.size() / 3)
+            .toList();
+    if (reduced.isEmpty()) {
+      return List.of();
+    }
+    Topology topology = metadata.getFiles().getTopology();
+    List<Integer> holderIds =
+        servers.stream()
+.filter(server -> !reduced.contains(server))
+            .filter(each -> Topology.isAvailable(each.info) && Topology.acceptsNewFiles(each.info))
             .map(server -> server.id)
             .toList();
+    boolean hasEnoughRacks = topology.countRacks(holderIds) >= topology.getTargetRackCount();
+    return reduced.stream()
+        .filter(
+            server ->
+                server.health.capacity().isSlow()
+                    || hasEnoughRacks
+                    || holderIds.stream().anyMatch(id -> topology.areInSameRack(id, server.id)))
+        .map(server -> server.id)
+        .toList();
   }
 
   /** Returns the servers that should hold no new replica, the slowest first. */

@@ -67,6 +67,23 @@ class RackScenarioTest {
   }
 
   @Test
+  void onlyServerOfARackHoldsFilesAgainOnceItsDelayIsNormal() {
+    Scenario scenario = new Scenario(seed, List.of("a", "b", "c", "a"));
+    Node server = scenario.cluster.getServers().get(1);
+    server.getMachine().setCpuSteal(0.9, Duration.ofMillis(20), Duration.ofMillis(250));
+    for (int round = 0; round < 10; round++) {
+      scenario.save(createAppend("a"));
+      scenario.flushTable();
+    }
+    assertThat(scenario.cluster.getMetadata().findMisplacedFiles().fileIds()).isNotEmpty();
+
+    server.getMachine().clearCpuSteal();
+
+    scenario.simulation.await(scenario.getAdmin().waitUntilReplicated());
+    assertThat(scenario.cluster.getMetadata().findMisplacedFiles().fileIds()).isEmpty();
+  }
+
+  @Test
   void briefPartitionDuringAFlushLeavesNoFileThatDependsOnOneRack() {
     Scenario scenario = new Scenario(seed, NINE_SERVER_RACKS);
     List<SimulatedMachine> rack = scenario.cluster.listRackMachines(scenario.getOwner());
