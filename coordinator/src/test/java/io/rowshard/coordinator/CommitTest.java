@@ -8,7 +8,9 @@ import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.InMemoryMetadata.Mode;
 import io.rowshard.coordinator.metadata.MetadataKeys;
 import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.Methods;
+import java.util.stream.Stream;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.AdminResponse;
@@ -82,6 +84,33 @@ class CommitTest {
         cluster.runCommand(
             AdminRequests.setServerState(holder.getAddress(), ServerInfo.State.DECOMMISSIONED));
       }
+    }
+    CommitRequest.Builder commit =
+        createCommit(SEQUENCE, cluster.readRange(rangeId).getEpoch(), unusedFileId);
+    commit
+        .getRangesBuilder(0)
+        .setManifest(Manifests.createManifest(List.of(RunInfo.newBuilder().setFile(file).build())));
+
+    assertThat(sendCommit(commit).getLogClosed()).isEqualTo(isRefused);
+  }
+
+  /** The declaration has reported no loss, because the file that the commit replaces is intact. */
+  @ParameterizedTest
+  @CsvSource({"3, 2, false", "3, 3, true", "9, 3, false", "9, 4, true"})
+  void fileThatIsUnreadableWithoutHoldersDeclaredLostIsRefused(
+      int holderCount, int lostCount, boolean isRefused) {
+    List<ModelServer> holders = Stream.generate(cluster::addServer).limit(holderCount).toList();
+    cluster.runForSeconds(1);
+    FileInfo.Builder file = FileInfo.newBuilder().setFileId(unusedFileId).setLength(1);
+    holders.forEach(holder -> file.addServerIds(holder.getServerId()));
+    if (holderCount == Limits.SHARD_COUNT) {
+      file.setCellBytes(1);
+      LongStream.rangeClosed(1, holderCount).forEach(id -> file.addShardIds(unusedFileId + id));
+    }
+    for (ModelServer holder : holders.subList(0, lostCount)) {
+      cluster.getServerProcess(cluster.servers.indexOf(holder)).kill();
+      cluster.runForSeconds(5);
+      cluster.runCommand(AdminRequests.declareLost(holder.getAddress()));
     }
     CommitRequest.Builder commit =
         createCommit(SEQUENCE, cluster.readRange(rangeId).getEpoch(), unusedFileId);

@@ -10,6 +10,7 @@ import io.rowshard.coordinator.metadata.ManifestChange;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.MetadataStore;
 import io.rowshard.coordinator.metadata.Range;
+import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.cluster.ChangeFile;
 import io.rowshard.protocol.cluster.FileIds;
@@ -102,15 +103,15 @@ final class ManifestValidator {
   }
 
   /**
-   * A decommission does not wait for shards that no manifest lists yet, so the operator may have
-   * removed their holders.
+   * Neither a decommission nor a declaration of loss considers shards that no manifest lists yet,
+   * so the operator may have removed their holders.
    */
   private void validateShardHolders(FileInfo file) throws RpcException {
     long retainedCount = Replicas.listReplicas(file).stream().filter(this::isRetained).count();
     if (retainedCount < Limits.DATA_SHARD_COUNT) {
       throw new RpcException(
           Code.UNAVAILABLE,
-          "the new file %d has only %d shards on servers that are not decommissioned"
+          "the new file %d has only %d shards on servers that are neither decommissioned nor declared lost"
               .formatted(file.getFileId(), retainedCount));
     }
   }
@@ -119,17 +120,25 @@ final class ManifestValidator {
   private void validateReplicaHolders(FileInfo file) throws RpcException {
     if (!metadata.getFiles().isReferenced(file.getFileId())
         && file.getServerIdsList().stream()
-            .map(serverId -> requireNonNull(metadata.getServer(serverId)).info.getState())
-            .allMatch(ServerInfo.State.DECOMMISSIONED::equals)) {
+            .map(serverId -> requireNonNull(metadata.getServer(serverId)))
+            .allMatch(
+                holder ->
+                    holder.info.getState() == ServerInfo.State.DECOMMISSIONED || isLost(holder))) {
       throw new RpcException(
           Code.UNAVAILABLE,
-          "all holders of the new file %d are decommissioned".formatted(file.getFileId()));
+          "all holders of the new file %d are decommissioned or declared lost".formatted(file.getFileId()));
     }
   }
 
   private boolean isRetained(ReplicaId shard) {
-    return !Topology.isLeaving(requireNonNull(metadata.getServer(shard.getServerId())).info)
+    Server holder = requireNonNull(metadata.getServer(shard.getServerId()));
+    return !(Topology.isLeaving(holder.info) || isLost(holder))
         || metadata.getFiles().isReferenced(shard.getFileId());
+  }
+
+  /** A server that returns can receive files before its declaration is withdrawn. */
+  private static boolean isLost(Server server) {
+    return server.info.getDeclaredLost() && !server.isResponsive();
   }
 
   private void validateFileId(long fileId) throws RpcException {
