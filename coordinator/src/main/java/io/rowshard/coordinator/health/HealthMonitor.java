@@ -11,12 +11,12 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
+import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
-import io.rowshard.protocol.cluster.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -159,7 +159,7 @@ public final class HealthMonitor {
     Topology topology = metadata.getFiles().getTopology();
     List<Integer> holderIds =
         servers.stream()
-.filter(server -> !reduced.contains(server))
+            .filter(server -> !reduced.contains(server))
             .filter(each -> Topology.isAvailable(each.info) && Topology.acceptsNewFiles(each.info))
             .map(server -> server.id)
             .toList();

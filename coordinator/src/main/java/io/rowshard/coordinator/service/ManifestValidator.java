@@ -126,7 +126,8 @@ final class ManifestValidator {
                     holder.info.getState() == ServerInfo.State.DECOMMISSIONED || isLost(holder))) {
       throw new RpcException(
           Code.UNAVAILABLE,
-          "all holders of the new file %d are decommissioned or declared lost".formatted(file.getFileId()));
+          "all holders of the new file %d are decommissioned or declared lost"
+              .formatted(file.getFileId()));
     }
   }
 

@@ -15,6 +15,7 @@ import io.rowshard.backup.ClusterCalls;
 import io.rowshard.client.Delete;
 import io.rowshard.client.Put;
 import io.rowshard.client.StartPosition;
+import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.Replicas;
@@ -32,12 +33,17 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers join a cluster whose table receives no more writes. */
 @ForEachSeed
@@ -79,7 +85,7 @@ class FileMoveScenarioTest {
     assertDisksBecomeEven();
     assertThat(getStatus().getFileMoves().getExcessBytes()).isZero();
     assertThat(getStatus().getFileMoves().getMovedBytes())
-        .isBetween(storedBytes * 4 / 10, storedBytes);
+        .isBetween(storedBytes * 4 / 10, storedBytes * 7 / 10);
     long moveCount = countMoves();
     assertThat(moveCount).as("about one move for each run").isLessThan(RANGE_COUNT * 5 / 4);
     simulation.runFor(Duration.ofMinutes(2));
@@ -281,6 +287,66 @@ class FileMoveScenarioTest {
     assertDisksBecomeEven();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotsStayIntactWhileTheirRunsMoveUnderFaults(boolean isCoded) {
+    startCluster(isCoded ? THREE_RACKS : FOUR_MACHINES);
+    saveRows(isCoded ? 3 * VALUE_BYTES : VALUE_BYTES);
+    addServers(THREE_RACKS.subList(0, 3), DISK_BYTES);
+    AsyncAdmin admin = scenario.getAdmin();
+    RandomGenerator random = simulation.getRandom();
+    Map<String, Map<byte[], byte[]>> valuesBySnapshot = new TreeMap<>();
+    for (int round = 0; round < 4; round++) {
+      String snapshot = "snapshot" + round;
+      List<Node> servers = cluster.getServers();
+      servers.forEach(each -> getDisk(each).setCapacityBytes(random.nextInt(2, 8) * DISK_BYTES));
+      awaitMoves();
+      simulation.await(admin.createSnapshot(snapshot, List.of(TABLE)));
+      valuesBySnapshot.put(snapshot, new LinkedHashMap<>(values));
+      servers.forEach(each -> getDisk(each).setCapacityBytes(random.nextInt(2, 8) * DISK_BYTES));
+      awaitMoves();
+      simulation.runFor(Duration.ofMillis(random.nextInt(2_000)));
+
+      List<String> snapshots = List.copyOf(valuesBySnapshot.keySet());
+      String restored = snapshots.get(random.nextInt(snapshots.size()));
+      CompletableFuture<?> restore = admin.restoreSnapshot(restored, TABLE, "restored");
+      List<Node> nodes =
+          random.nextInt(3) == 0
+              ? cluster.getCoordinators()
+              : List.of(servers.get(random.nextInt(servers.size())));
+      simulation.runFor(Duration.ofMillis(random.nextInt(20)));
+      nodes.forEach(node -> node.getMachine().cutPower());
+      simulation.runFor(Duration.ofMillis(random.nextInt(4_000)));
+      nodes.forEach(Node::start);
+      simulation.await(restore);
+      assertRowsAreIntact("restored", valuesBySnapshot.get(restored));
+      simulation.await(admin.dropTable("restored"));
+      if (random.nextInt(3) == 0) {
+        simulation.await(admin.deleteSnapshot(restored));
+        valuesBySnapshot.remove(restored);
+      }
+      for (byte[] key : List.copyOf(values.keySet())) {
+        if (random.nextInt(40) == 0) {
+          values.put(key, steps.createRandomBytes(VALUE_BYTES));
+          scenario.save(new Put(TABLE, key).add("value", values.get(key)));
+        }
+      }
+    }
+
+    simulation.runFor(Duration.ofMinutes(6)); // Ranges are flushed and merged after 3 idle minutes.
+    long moveCount = countMoves();
+    simulation.runFor(Duration.ofMinutes(2));
+    assertThat(countMoves()).as("the moves of an idle cluster").isEqualTo(moveCount);
+    simulation.await(admin.waitUntilReplicated());
+    assertNoGarbageRemains();
+    assertRowsAreIntact(TABLE);
+    valuesBySnapshot.forEach(
+        (snapshot, expectedValues) -> {
+          simulation.await(admin.restoreSnapshot(snapshot, TABLE, snapshot));
+          assertRowsAreIntact(snapshot, expectedValues);
+        });
+  }
+
   private void startCluster(List<String> racks) {
     startCluster(racks, ClusterVersion.LATEST);
   }
@@ -354,7 +420,11 @@ class FileMoveScenarioTest {
   }
 
   private void assertRowsAreIntact(String table) {
-    values.forEach(
+    assertRowsAreIntact(table, values);
+  }
+
+  private void assertRowsAreIntact(String table, Map<byte[], byte[]> expectedValues) {
+    expectedValues.forEach(
         (key, value) ->
             assertThat(
                     simulation
