@@ -20,6 +20,7 @@ Add each new design entry or measurement to the index below.
 - [The starting architecture](design/runtime/architecture.md)
 - [What a cold process costs](design/runtime/cold-start.md)
 - [Sockets, wake-ups and the event loop: what is left to save](design/runtime/foreground-cpu.md)
+- [Lingered writes as datagrams](design/runtime/datagrams.md)
 - [The server's garbage collector](design/runtime/garbage-collector.md)
 - [Assumptions about libraries](design/runtime/library-assumptions.md)
 - [The production runtime: sockets, tasks and pools](design/runtime/transport.md)

@@ -68,6 +68,6 @@ After an invalid record, BoringSSL's engine reports success and asks for a `wrap
 | Compilers | 10 to 15% in the second minute | Lower thresholds would only move that work into a restart. |
 | The client | G1's refinement is 22%, and `send` 11% | Each request stores references in a dozen old objects, over several layers. |
 
-Datagrams were not built. They would need their own key exchange, retransmission and congestion control, for the 10% that a prototype without these gained.
+[Datagrams](datagrams.md) were built later, and a barrier turned out to be [less than half of a read](../storage/read-barriers.md#can-barriers-be-cheaper).
 
-On a machine that lacks CPU, 12,000 TLS handshakes can starve the writes for about a minute, before and after these changes. That was seen twice, and not investigated.
+On a machine that lacks CPU, 12,000 TLS handshakes could starve the writes for about a minute. They now [run in time slices](../security/tls.md#thousands-of-handshakes-at-once).

@@ -49,3 +49,17 @@ presumably because each record writes references into long-lived per-connection 
 - `grant` returned when the metadata was committed, but servers check their own copy of the map. A read right after a grant
   was denied, and one right after a revoke could succeed. The coordinator now answers once the responsive servers have that
   map version.
+
+## Thousands of handshakes at once
+
+Starting clients had appeared to stall writes for a minute. To reproduce that, `ss -K` closed all 12,000 connections of 4,000 clients at 4,000 rows/s, with the whole cluster on two cores of a busy machine.
+The relay ran every ready handshake in one iteration, which lasted seconds. Clients timed out between two steps of their handshakes and connected again, so the work was wasted.
+
+| One simultaneous pair | Before | Handshakes in time slices, begun ones apart from new ones |
+|---|---|---|
+| Connections opened after the fault | 49,000 | 21,700 |
+| Longest stall | 30 s, which is the delivery timeout | 7.8 s |
+| Slowest write | 31.6 s | 19.5 s |
+| Failed writes | 8,304 | 0 |
+
+A limit on concurrent handshakes was not built, because idle or distant peers would hold its slots. What remains is the handshakes' own CPU, and the 9,700 that still timed out.

@@ -30,3 +30,19 @@ The burst itself was not measured again. A barrier still queues behind appends o
 
 Twelve random seeds with `CRASH_AFTER_READ` did not catch `READ_OF_UNCOMMITTED_GROUP`, which omits the second row of the table. Its discarded appends probably also hold back
 the barriers on their connections. A scenario with slow disks catches it.
+
+## Can barriers be cheaper?
+
+Reads took 8 to 10% of a server, and the guess was that barriers were most of that. `41e49df9` switched between five variants each second, inside one cluster of three servers with 210 reads/s.
+Cells are over 30 windows each, for the servers' loops, TCP relays, log and read threads. The whole cluster took 990 ms/s, and a mean's standard error is about 15.
+
+| Variant | CPU, ms/s: median; mean | Wake-ups/s | Added latency, by calculation |
+|---|---|---|---|
+| A barrier at once, as built | 502; 520 | 5,088 | |
+| No barrier, which is unsafe and bounds any gain | 468; 487 | 4,341 | |
+| The relay collects reads for 7 ms | 481; 522 | 5,135 | 3.6 ms on average |
+| A group that is due within 10 ms is the barrier | 489; 505 | 4,772 | Up to 10 ms and a sync, for a third of the reads |
+| The next group is always the barrier | 460; 489 | 4,380 | 15 ms on average, and a sync |
+
+**Barriers are only 3 to 4% of a server.** The rest of a read is its socket, its relay and its evaluation. The variants that keep the latency of 0.2.0 gain at most 1.5%, which is within the noise, and
+the better one makes reads wait for disks again. None was kept; `cd63a556` removed them. The prototype also needs a guard for an idle log, where no group is due.

@@ -1,0 +1,59 @@
+# Lingered writes as datagrams
+
+## Problem
+
+The relay took a quarter of a server at the fleet shape, nearly all of it in the kernel, and TLS added 19 to 23% ([profile](foreground-cpu.md)).
+A client's next request is 0.8 s away, so TCP shares nothing between requests: each finds a cold socket, and costs two system calls and its own acknowledgements.
+Datagrams had been deferred twice, because they seemed to need their own key exchange, retransmission and congestion control.
+
+## Decision
+
+The TCP connection stays and supplies all three. [The format](../../../docs/internals/formats/protocol.md#datagrams) has the details.
+
+| Need | How it is met | Rejected, and why |
+|---|---|---|
+| Order and exactly-once delivery | Both ends count frames, and a datagram is delivered only if it is the next one. An unacknowledged one is repeated on TCP before any later frame. Nothing above the transport changed. | Relying on the sessions' duplicate detection: every RPC would have to tolerate late copies. A reorder buffer or replay window: the counter is a window of one. |
+| Retransmission | After 150 ms the client repeats its request on TCP, and the server then repeats its reply. The server has no timer. | Retransmitting datagrams, which would need congestion control. |
+| Congestion control | One request in flight for each connection, of at most ten datagrams, which is TCP's initial window. | |
+| Keys | TLS delivers a random key for each connection. The direction is part of the nonce. | A key for each direction would double the cold state. |
+| Firewalls, MTU, old peers | A probe of full size travels beside a TCP request, so a blocked path delays nothing. | Trying a real request first, which costs every such client a timeout. |
+| Amplification | A reply is at most as large as its request. | Comparing source addresses, which fails behind some NATs. |
+| Size | Own fragments of 1,400 bytes; a request has 1.66 on average. | IP fragments: many networks drop them, and loopback would hide their cost. |
+
+A client has one UDP socket. One for each I/O thread would batch better in the benchmark, whose 4,000 clients share four threads, but a real worker has a single client.
+
+Writes now wait in their own socket, which is read once for each group. The TCP relay sees little but reads, and so no longer holds those for up to 6 ms.
+That is the second connection that "polling once" needed.
+
+## Measurements
+
+BENCH_TABLE
+
+The other figures are from a shared machine at a load average of 20 to 100, with three servers and 4,000 clients at 20,000 rows/s.
+
+| Change | Gain by itself |
+|---|---|
+| Datagrams (`9fbf8763`) | One simultaneous pair: the relays fell from 312 to 190 ms/s and the servers from 1,191 to 1,060. The client did not change. |
+| Fragments cross the kernel as one packet, with `UDP_SEGMENT` and `UDP_GRO` (`dea16c87`) | In one profile each, `recvmmsg` fell from 3.4 to 2.4% of a server, and the client's send from 14.6 to about 13%. |
+| `sendmmsg` for replies | Not built. A send's 4 µs are the packet's path, and the channel would add a queue entry for each. |
+
+AES-GCM takes 3.7 µs for a request and its reply, or twice the microbenchmark's figure, because each connection's cipher is cold.
+
+With 2% of the packets dropped each way, an MTU of 1,500, TLS and 300 clients, the write p99 was 152 ms against 200 on TCP, and the slowest write took 1,491 ms against 655. That is one simultaneous pair.
+Clients and servers of 0.2.0 each ran against this release, on TCP.
+
+## Thirty servers: the relays gained nothing
+
+A run of `99a808f5` on 30 VMs passed datagrams and lost 0.12% of the requests. But **the relays took 86 ms/s against 78** in an earlier run on TCP, while the event loop rose from 223 to 246.
+The runs are not a controlled pair: the hosts withheld 10% against 7.5%.
+
+- Part of the local gain is an artifact. On loopback, a server's `send` also pays for the client's TCP input. These VMs instead pay for each packet that they send, whatever its protocol.
+- 2% of the requests were repeated, and 94% of those had arrived: their replies were late. Each timeout then moved that connection's next requests to TCP, where each woke the relay.
+  Since `116c4c6c`, an isolated timeout probes again at once, and repeated requests are collected like others. **That has not run on separate machines.**
+- The generators took 119 µs for a row against 79, but their threads without any socket rose by the same factor. They were smaller, and shared fewer wake-ups.
+
+## What went wrong
+
+- The first fault test never let a datagram overtake the stream, because both had the same link delay. The injected bug `EARLY_DATAGRAM_DELIVERED` survived until the stream lost packets too.
+- Injected bugs in the transport had no effect at first: the rewriting class loader shared the `runtime` package.
+- The guess that datagrams would meet the client's target was wrong. Its system calls are a fifth of its CPU on either protocol.
