@@ -27,7 +27,21 @@ That is the second connection that "polling once" needed.
 
 ## Measurements
 
-BENCH_TABLE
+`116c4c6c` and `1a56ca9f` ran alternately on a dedicated EPYC guest. Each run had three clusters at once, each of three servers on 5 cores, with 4,000 clients at 20,000 rows/s.
+In one, another process held the UDP ports, so that pair isolates the datagrams. Cells are the three runs in order.
+
+| Figure | `116c4c6c` | The same on TCP | `1a56ca9f` |
+|---|---|---|---|
+| Rows per server CPU second | 19,306; 18,489; 18,448 | 17,703; 17,041; 16,979 | 15,607; 17,494; 15,946 |
+| The same with TLS | 16,247; 16,317; 17,778 | | 13,135; 15,684; 13,468 |
+| Client CPU per row, µs | 40.4; 41.0; 40.9 | 41.9; 42.5; 41.3 | 53.5; 48.6; 52.3 |
+| The same with TLS | 43.3; 43.1; 40.6 | | 59.4; 52.6; 57.7 |
+| Get p50, ms | 1.4; 1.4; 1.3 | 4.8; 5.0; 5.0 | 5.3; 4.8; 5.1 |
+| Get p99, ms | 8.2; 9.2; 7.6 | 10.8; 12.2; 11.9 | 14.3; 12.1; 13.3 |
+| Seconds that the guest waited for its host | 13; 26; 17 | | 274; 7; 69 |
+
+**Datagrams gain 8.5 to 9.1% by themselves**, and save a client 1 to 4%. The ratio of the medians to `1a56ca9f` is 1.16, but 1.06 against its only undisturbed run.
+TLS costs 16, 12 and 4%, and cost `1a56ca9f` 16, 10 and 16%, so a lower share is not established.
 
 The other figures are from a shared machine at a load average of 20 to 100, with three servers and 4,000 clients at 20,000 rows/s.
 
@@ -51,6 +65,19 @@ The runs are not a controlled pair: the hosts withheld 10% against 7.5%.
 - 2% of the requests were repeated, and 94% of those had arrived: their replies were late. Each timeout then moved that connection's next requests to TCP, where each woke the relay.
   Since `116c4c6c`, an isolated timeout probes again at once, and repeated requests are collected like others. **That has not run on separate machines.**
 - The generators took 119 µs for a row against 79, but their threads without any socket rose by the same factor. They were smaller, and shared fewer wake-ups.
+
+## What stands in the way
+
+Shares are of a server's profile in its second minute, without TLS.
+
+| Cost | Share | Why it stays |
+|---|---|---|
+| Compilers | 14% | It ends within minutes, and so says nothing about day 30. |
+| Receiving and answering datagrams | 14% | Two thirds are the kernel's path for one packet each way. |
+| Deciding and applying writes | 13% | Cache misses; [prefetching](foreground-cpu.md) gained under 1%. |
+| Flushes and their files | About 16% | Not the transport's. |
+| Reads | About 10% | [Barriers are a third of it](../storage/read-barriers.md#can-barriers-be-cheaper). |
+| The client | | The generator is a fifth, and system calls another. No other item exceeds 8%. Several, such as a `ThreadLocal` lookup at 5%, are slow only because one thread serves thousands of clients. |
 
 ## What went wrong
 
