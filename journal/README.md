@@ -83,6 +83,7 @@ Add each new design entry or measurement to the index below.
 
 ### Failover
 
+- [Recovery on a saturated server](design/failover/busy-recovery.md)
 - [Why a failover slowed every range](design/failover/failover-latency.md)
 - [When a server loses its ranges](design/failover/failure-detection.md)
 - [After a power loss, recovery waits for a holder that does not return](design/failover/limit-recovery-needs-all-holders.md)

@@ -40,7 +40,7 @@ The restart's stalls are those of all writes. No write failed. All holders toget
 
 - **One server's read is no shorter,** although scans are cheaper. It is each process's first failover, and the read now shares its cores with the opens. The guess that scan CPU decides it was wrong here; no profile was taken.
 - **Puts stall 0.1 s longer after a kill.** The earlier read may delay the commit of the fence. That was not tested.
-- A holder returns to its event loop twice for each scan, which a starved loop makes slow. Two scans in flight would hide that, and take a second core from the loop. It was not built.
+- A holder returns to its event loop twice for each scan, which a starved loop makes slow. That was [the main cause](busy-recovery.md) after a rack's loss.
 - After a restart, all ranges are open long before the backlog is saved. On 30 machines, compilers then took 0.5-0.8 of two cores. In one run there, lowering only the optimizing compiler's priority on half the servers made no clear difference; see also [cold-start.md](../runtime/cold-start.md).
 - Both tests of `SaturationScenarioTest` still fail. In the restart, ranges open within 10 s, and then overloaded servers switch segments and are evicted. In the failover, an owner needs 1.9 s to receive
   its pages at that test's cost per byte, and nothing paces them at the receiver.

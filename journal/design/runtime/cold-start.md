@@ -66,7 +66,7 @@ The optimizing compiler cannot be postponed: a method that a directive has exclu
 
 Compilers, flushes and compactions ran at nice 10 ([failover-latency.md](../failover/failover-latency.md)). On saturated cores, a killed test process with
 such threads closed its socket after 1.07 s, and after 0.24 s without them. The replay ran at that priority too. One restart of 30 servers
-failed 1.0 million writes with it and 0.65 million without. All threads now have the same priority.
+failed 1.0 million writes with it and 0.65 million without. Only the [optimizing compiler](../failover/busy-recovery.md#the-optimizing-compiler) now has a lower priority.
 
 A node writes its class archive 30 s after its first start with a new release, JDK or configuration. Without the cache, which also holds its JVM options,
 it takes about three times as long to start.

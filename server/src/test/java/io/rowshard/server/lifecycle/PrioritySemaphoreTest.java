@@ -34,6 +34,24 @@ final class PrioritySemaphoreTest {
   }
 
   @Test
+  void passedPermitServesAChainOfWaitersAtOnceWithoutRecursion() {
+    int callerCount = 100_000;
+    PrioritySemaphore<Integer> semaphore =
+        new PrioritySemaphore<>(new Simulation(1).addMachine("server").startProcess(), 1, Comparator.<Integer>naturalOrder());
+    List<Integer> holders = new ArrayList<>();
+    semaphore.acquirePermit(-1, () -> {});
+    IntStream.range(0, callerCount).forEach(caller -> semaphore.acquirePermit(caller, () -> {
+      holders.add(caller);
+      semaphore.passPermit(caller);
+    }));
+
+    semaphore.passPermit(-1);
+
+    assertThat(holders).hasSize(callerCount).isSorted();
+    assertThat(semaphore.isIdle()).isTrue();
+  }
+
+  @Test
   void permitCostsLogarithmicallyManyComparisons() {
     int callerCount = 4_096;
     Simulation simulation = new Simulation(1);
