@@ -38,14 +38,14 @@ So with these holders, a read needs about 0.15 s and 1 s, if the machines have a
 | The read uses the responses to the fence, and starts before the stores open. | After a restart, the time from the fence to the read fell from 0.56 s to 0.01-0.04 s. One run each. |
 | The coordinator commits a fence at once. | Up to 20 ms, by calculation |
 | Flushes that no limit requires stay paused for as long again as the recovery took, up to 5 s. | Not measured alone |
-| Chains that start with the same log divide its memory estimate. | Not measured. On 30 machines, servers that had been evicted just before an outage read their own log nine times in a row, for 6 to 9 s. |
+| Chains that start with the same log divide its memory estimate, and ranges that return from other owners reserve only those owners' shares. | Not measured. On 30 machines, servers that had been evicted just before an outage read their own log 9 to 15 times, one or two at once, for 6 to 9 s. The first half of this change alone did not help, because the ranges return in separate assignments. |
 
 The prototype of the second change cut the deliveries into slices, and ran timers and the scheduler between them. That would have moved an overload's queue in front of the fair scheduler, and hidden it from the
 loop's lag, which detects slow servers. The final version keeps the order of all tasks and timers. The simulator does not model it.
 
 ## Measurement
 
-BENCH
+
 
 On 30 machines, one run each, with the first four changes in the second. That run also had datagrams, new health rules and harsher hosts, so it isolates nothing.
 
@@ -63,9 +63,16 @@ The JVM's own priority option also lowers the fast compiler, so a node calls `re
 With one core for each server, the compiler's CPU in a restart fell from 24-32 s to 11-15 s for six servers. [Earlier](../runtime/cold-start.md#thread-priorities), low priorities had delayed safepoints.
 The longest wait for one was now 1 ms on a machine with a load average of 85 and a scheduler group for each node, and 35 ms on 30 machines.
 
-**With two cores for each server on 30 machines, it gained little.** The compiler still took 0.45 cores, while the loop waited for a core for 40% of the time. We suspect the placement of wake-ups:
-Linux prefers a core that is idle or runs only `SCHED_IDLE` threads, and ignores nice values. That policy was not made the default, because its weight is 3 instead of 110. A server that stays saturated would never get
-optimized code, and on a busy host without scheduler groups a safepoint could wait for seconds.
+**With two cores for each server on 30 machines, it gained little.** The compiler still took 0.45 cores, while the loop waited for a core for 40% of the time. The guess was the placement of wake-ups:
+Linux prefers a core that is idle or runs only `SCHED_IDLE` threads, and ignores nice values. So half of 30 servers used that policy in one run of `b7607f00`:
+
+| Means of 15 servers, 15 to 21 s after the start command | Nice 10 | `SCHED_IDLE` |
+|---|---|---|
+| Optimizing compiler, cores | 0.43-0.48 | 0.27-0.28 |
+| Event loop running; waiting for a core | 48-52%; 40-43% | 54-56%; 37-39% |
+| Longest wait for a safepoint in the run, ms | 40 | 183 |
+
+The loop still waits, probably for the machine's network process, and a safepoint of 183 ms is near the silence timeout. That policy was rejected.
 
 ## The stall of puts
 
@@ -87,6 +94,6 @@ about 80 ms of a server's loop in its first failover go to loading classes and l
 ## What stands in the way
 
 1. **Survivors have no spare CPU.** On 30 machines the stall outlasted the last open by 5 s. The loop waited for a core longer than it ran, the hosts withheld half a core, and the TCP relay's CPU rose fourfold.
-2. **A restart saves its backlog at about twice the normal rate.** After an outage of 18 s, the rate needed 6 s more to reach the normal one, so 81,210 writes exceeded their 30 s. A staggered power cut also leaves some servers with 350 ranges and others with none.
+2. **A restart saves its backlog at about twice the normal rate.** After an outage of 18 s, the rate needed 6 s more to reach the normal one, so 81,210 writes exceeded their 30 s. In the next run 600,762 did, most of them on servers with 350 to 430 ranges: a staggered power cut leaves the ranges of the first rack where they have opened, and others with 130 or fewer. Such a server's log also exceeds its replay pool of 96 MiB, so its last range opened after up to 17 s. Evening out the ranges when all servers register was not built.
 3. **Nothing paces pages at the receiver,** so both tests of `SaturationScenarioTest` still fail. There a byte costs the receiver 4 to 6 µs. A window would conflict with the single scan for all readers, unless holders keep their pages.
 4. **`ColdCounterScenarioTest` still fails.** Its cause is the client's admission, and not a recovery.

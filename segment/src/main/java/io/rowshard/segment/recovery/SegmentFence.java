@@ -56,8 +56,8 @@ final class SegmentFence {
   }
 
   CompletableFuture<FencedSegment> start() {
-    advanceFence(); // Earlier responses may suffice, and a sealed segment that is not read needs
-                    // none.
+    // Earlier responses may suffice, and a sealed segment that is not read needs none.
+    advanceFence();
     if (result.isDone()) {
       return result;
     }

@@ -37,13 +37,21 @@ final class PrioritySemaphoreTest {
   void passedPermitServesAChainOfWaitersAtOnceWithoutRecursion() {
     int callerCount = 100_000;
     PrioritySemaphore<Integer> semaphore =
-        new PrioritySemaphore<>(new Simulation(1).addMachine("server").startProcess(), 1, Comparator.<Integer>naturalOrder());
+        new PrioritySemaphore<>(
+            new Simulation(1).addMachine("server").startProcess(),
+            1,
+            Comparator.<Integer>naturalOrder());
     List<Integer> holders = new ArrayList<>();
     semaphore.acquirePermit(-1, () -> {});
-    IntStream.range(0, callerCount).forEach(caller -> semaphore.acquirePermit(caller, () -> {
-      holders.add(caller);
-      semaphore.passPermit(caller);
-    }));
+    IntStream.range(0, callerCount)
+        .forEach(
+            caller ->
+                semaphore.acquirePermit(
+                    caller,
+                    () -> {
+                      holders.add(caller);
+                      semaphore.passPermit(caller);
+                    }));
 
     semaphore.passPermit(-1);
 

@@ -44,9 +44,9 @@ final class LingeredFailoverScenarioTest {
     simulation = scenario.simulation;
     random = new Random(seed);
     new OpenBugSteps(scenario).createTable(TABLE, KEYS);
-    scenario.network.setLatency(Duration.ofNanos(1_000_000), Duration.ofNanos(2_000_000));
+    scenario.network.setLatency(Duration.ofMillis(1), Duration.ofMillis(2));
     clients = IntStream.range(0, CLIENT_COUNT).mapToObj(this::addClient).toList();
-    simulation.runFor(Duration.ofSeconds(60));
+    simulation.runFor(Duration.ofMinutes(1));
   }
 
   private ClientCore addClient(int index) {
