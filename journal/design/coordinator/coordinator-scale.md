@@ -147,3 +147,6 @@ and 1.0 to 1.3 building `Metadata`, beside 1.2 to 1.4 of garbage collection. Eac
 Commits then waited up to 19 s, and one server's failover in that state took 70 s until no range was unavailable. Each flush rewrites its range's whole record, so the steady state is 6,000 records a second,
 and the store committed little more than that on this machine. The model makes it worse than real servers would: it does not limit a commit to 256 KiB, and repeats it to the standbys every 50 ms.
 Storing a manifest's changes instead of the whole record would give the headroom, and needs a new format.
+
+`bin/rowshard-simulate fleet --servers 1000 --ranges 30000 --clients 2000` fits in a heap of 10 GB. After a rack's loss, its affected rows waited at most 1.6 s, and others 255 ms.
+That run was stopped after this phase. With 200,000 ranges and 20,000 clients the simulation needs about 31 GB, and was not run.

@@ -36,13 +36,14 @@ Even means that no server exceeds 1.3 times the mean from then on. No write fail
 | After | Warm; 4,000 | 3.1 s, 46 parts | 4 s | 3.0 s |
 | After | New; 1,000 | 3.9 s, 61 parts | 8 s | 3.5 s |
 | After, three runs | New; 4,000 | 6.8 to 7.2 s | **27 s, 20 s, and not within 38 s, at 1.3** | **14.8, 14.4 and 21.4 s** |
+| The final code, two runs | New; 4,000 | 4.6 and 6.6 s | 9 s and **23 s** | 5.1 and **23.5 s** |
 | After, created with 64 ranges | New; 4,000 | None | 9 s | 6.5 s |
 
-**With new processes and 4,000 clients the target of 15 s was missed, and writes waited longer than before.** Those three runs shared the machine with the author's own tests.
+**With new processes and 4,000 clients the target of 15 s was missed in four of five runs, and writes waited longer than before.** The first three shared the machine with simulation tests of this change.
 Almost nothing was saved for about 3 s after the split, while seven interpreted servers accepted 28,000 connections. The table with 64 ranges shows that cost without any split, and
 a split pays it after the first server's. The profile of those seconds was not taken. One server with many free cores can serve this rate alone, which is why the old code did well here.
 
-In one of those runs the owner got no part, because the range had made it late. It now takes part as far as its capacity permits; that came after all these runs.
+In one of those runs the owner got no part, because the range had made it late. It now takes part as far as its capacity permits; only the final code has that.
 
 At 16 times `split-rate` on four servers, all took part after 4 s.
 
