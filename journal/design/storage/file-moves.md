@@ -42,9 +42,10 @@ Four real servers grew to eight on 2 GiB of tmpfs each, with about 3 GiB of runs
 | On | 372 to 397; 432 to 452 | 37 to 42%; 27 to 31% | 34 s; 2,000 | 1; 148 ms |
 
 Before the growth, the p99 was 1 ms in every second. The runs end within 10% of their mean, but **the volumes only within 13 and 24%**: the old servers kept 250 to 500 MiB of other files, and the new ones 100 to 200.
-That excess is there without moves too, and is probably spare and recycled log segments. Counting them as stored bytes would even out small volumes, at the cost of moves that follow the logs.
+That excess is there without moves too. A later run, which ended 15% from the mean, listed it: 208 to 232 MiB of log segments and 48 to 72 MiB of recycled ones on the old servers, against 96 to 152 and at most 8 on the new ones.
+The fills were 21.7 to 22.2%, so the disks would become full together. Counting logs as stored bytes would even out small volumes, at the cost of moves that follow the logs. It was not built, because the excess does not grow with the runs.
 
-The slow seconds are the first one to three of the moves. The new processes are log followers that have not compiled their code yet, which is the likely cause. A slow start of the moves to each server is untried.
+The slow seconds are the first one to three of the moves. The new processes are log followers that have not compiled their code yet, which is the likely cause. A slow start of the moves to each server is untried. In that later run the worst second had a p99 of 2 ms, with the same code for moves, so the spike does not always occur.
 
 The planner was timed alone, on 60,000 ranges of 80 runs on 300 servers:
 
@@ -54,4 +55,10 @@ The planner was timed alone, on 60,000 ranges of 80 runs on 300 servers:
 | References to all manifests | 5 to 7 ms on the loop | Each plan |
 | Plan: 5,970 moves of 4.9 TB after doubling, or 64 of 18 GB for one new server | 2.0 to 3.7 s in the background | At most a tenth of the time, while disks are uneven |
 
-Not measured: moves on real disks, where their I/O competes with the log, moves of shards on real processes, and the gain of weighting copysets by itself.
+Nine real servers with coded runs and two snapshots grew to twelve, with kills of a source or owner, a target and the coordinator. They rewrote at least 548 shards, ended within 5% of their mean, and lost no row.
+
+Moves that recur in an idle cluster were suspected to be a cycle. In the simulated cases examined, each burst followed a change of the stored bytes, and the moves ended once those were constant.
+
+A backup uploads a moved run again, because it names runs by file ID. Keeping the name needs the original ID in every manifest, which is a change of a stored format.
+
+Not measured: moves on real disks, where their I/O competes with the log, and the gain of weighting copysets by itself.

@@ -455,10 +455,11 @@ final class RangeCompactor implements CompactionJobSource {
     Runnable onEnd =
         () -> {
           failures.remove(run); // A failed move must not delay a merge, or count against a purge.
-          if (!state.getRuns().contains(run)) {
-            result.complete(FileInfo.getDefaultInstance());
-          } else if (!run.getInfo().getFile().equals(file)) {
+          // The range may have dropped the run as expired since the job's end.
+          if (!run.getInfo().getFile().equals(file)) {
             result.complete(run.getInfo().getFile());
+          } else if (isTrim && !state.getRuns().contains(run)) {
+            result.complete(FileInfo.getDefaultInstance());
           } else {
             result.completeExceptionally(
                 new IOException("the move of fileId=" + file.getFileId() + " failed"));

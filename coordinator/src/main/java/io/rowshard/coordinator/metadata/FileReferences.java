@@ -198,8 +198,9 @@ public final class FileReferences {
 
   /** Returns whether manifests reference a replicated file, or all shards of a coded one. */
   public boolean isNeeded(FileInfo file) {
-    return IntStream.range(0, file.getServerIdsCount())
-        .allMatch(index -> isNeeded(Replicas.getStoredId(file, index)));
+    return file.getServerIdsCount() > 0
+        && IntStream.range(0, file.getServerIdsCount())
+            .allMatch(index -> isNeeded(Replicas.getStoredId(file, index)));
   }
 
   /** Returns the size of the replicas and shards that a server must hold, without log segments. */

@@ -15,6 +15,7 @@ import io.rowshard.backup.ClusterCalls;
 import io.rowshard.client.Delete;
 import io.rowshard.client.Put;
 import io.rowshard.client.StartPosition;
+import io.rowshard.client.TableOptions;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.Manifests;
@@ -138,6 +139,26 @@ class FileMoveScenarioTest {
     addServers(List.of("", ""), DISK_BYTES);
     assertDisksBecomeEven();
     assertThat(sumStoredBytes()).as("the stored bytes").isLessThan(storedBytes * 21 / 20);
+    simulation.await(scenario.getAdmin().restoreSnapshot("first", TABLE, "restored"));
+    assertRowsAreIntact("restored");
+  }
+
+  @Test
+  void snapshotKeepsARunThatExpiresInItsTableDuringAMove() {
+    startCluster(FOUR_MACHINES);
+    saveRows();
+    // A range never drops its newest run.
+    steps.saveRows(List.copyOf(values.keySet()), key -> new Put(TABLE, key).add("other", key));
+    simulation.await(scenario.getAdmin().createSnapshot("first", List.of(TABLE)));
+    addServers(FOUR_MACHINES, DISK_BYTES)
+        .forEach(server -> getDisk(server).setExtraLatency(Duration.ofMillis(10)));
+
+    awaitMoves();
+    simulation.await(
+        scenario.getAdmin().alterTable(TABLE, new TableOptions(ofSeconds(1), ofSeconds(1))));
+    simulation.runFor(MOVE_TIME);
+
+    assertThat(listLargeFiles()).as("the snapshot's runs").hasSize(RANGE_COUNT);
     simulation.await(scenario.getAdmin().restoreSnapshot("first", TABLE, "restored"));
     assertRowsAreIntact("restored");
   }
