@@ -207,6 +207,48 @@ class SlowServerTest {
     assertThat(cluster.getCount("evictions")).as("once it has recovered").isEqualTo(5);
   }
 
+  /** The servers are at 65% of their capacity, so the survivors have almost none to spare. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "5, 0.25", "6, 0.25", "7, 1.25", "8, 1.25"})
+  void rackLossAfterShortDelaysSpreadsOverTheSurvivors(int seed, double secondsPerServer) {
+    ControlPlane cluster =
+        new ControlPlane(30, 3000, UnaryOperator.identity(), index -> "rack-" + index % 3);
+    cluster.runForSeconds(10);
+    SplittableRandom random = new SplittableRandom(seed);
+    int[] slowTickCounts = new int[30];
+    IntBinaryOperator delays =
+        (index, rangeCount) -> {
+          // As measured on 30 virtual machines: 27 delays in 150 s, on a third of the machines.
+          if (index < 10 && random.nextDouble() < 27 * TICK_SECONDS / 150 / 10) {
+            slowTickCounts[index] = random.nextInt(6, 24);
+          }
+          double overload = rangeCount * 0.65 / 100 - 1;
+          return drawDelayMillis(random)
+              + (slowTickCounts[index]-- > 0 ? random.nextInt(130, 300) : 0)
+              + (overload > 0 ? (int) (2000 * overload) : 0);
+        };
+    runWithDelays(cluster, 150, delays);
+
+    for (int index = 2; index < 30; index += 3) {
+      cluster.serverMachines.get(index).cutPower();
+      runWithDelays(cluster, secondsPerServer, delays);
+    }
+    runWithDelays(cluster, 2, delays);
+
+    assertThat(cluster.getStatus().getUnavailableRangeCount()).isZero();
+    int maxCount = 0;
+    for (int second = 0; second < 60; second++) {
+      List<Integer> counts = cluster.countOpenRanges();
+      for (int index = 0; index < 30; index++) {
+        maxCount = Math.max(maxCount, index % 3 == 2 ? 0 : counts.get(index));
+      }
+      runWithDelays(cluster, 1, delays);
+    }
+    assertThat(maxCount)
+        .as("the most ranges of a survivor; the mean is 150")
+        .isLessThanOrEqualTo(168);
+  }
+
   @Test
   void rackThatFailsOverTwelveSecondsIsEvictedServerByServer() {
     ControlPlane cluster = createFleet();

@@ -34,6 +34,9 @@ final class FaultBudget {
    */
   private static final double ROUND_SHARE = 0.25;
 
+  /** However many servers are down, this share of the others may lose its capacity. */
+  private static final double MIN_SPARE_SHARE = 1.0 / 15;
+
   private final List<Member> members;
   private final List<Eviction> recentEvictions;
 
@@ -48,11 +51,19 @@ final class FaultBudget {
 
   private final @Nullable String failingRack;
 
+  /** The capacity, in servers, that running servers may lose. Here a rack counts as its size. */
+  private final double spareCapacity;
+
   /**
    * Takes the state before this evaluation's evictions. A server counts as uninterrupted unless it
-   * has returned after {@code interruptionNanos}.
+   * has returned after {@code interruptionNanos}. {@code downCount} servers are in service, but
+   * have no log.
    */
-  FaultBudget(List<Member> allMembers, List<Eviction> recentEvictions, long interruptionNanos) {
+  FaultBudget(
+      List<Member> allMembers,
+      int downCount,
+      List<Eviction> recentEvictions,
+      long interruptionNanos) {
     members = excludeDecommissioned(allMembers);
     this.recentEvictions = List.copyOf(recentEvictions);
     Set<Integer> memberIds =
@@ -76,6 +87,16 @@ final class FaultBudget {
             .filter(nanos -> nanos == 0 || nanos <= interruptionNanos)
             .count();
     failingRack = 2 * uninterruptedCount >= serverCount ? rack : null;
+    long survivorCount =
+        members.stream()
+            .filter(member -> !member.observed.liveness().isAtLeast(Liveness.UNREACHABLE))
+            .filter(member -> !isInFailingRack(member))
+            .count();
+    int totalCount = members.size() + downCount;
+    spareCapacity =
+        Math.max(
+            Math.max(1 / SHEDDING_SHARE, MIN_SPARE_SHARE * (double) survivorCount),
+            (double) (computeMaxFaultCount(totalCount) - (totalCount - survivorCount)));
   }
 
   private static long computeMaxFaultCount(long count) {
@@ -127,7 +148,12 @@ final class FaultBudget {
 
   /** Returns whether slow servers may lose further capacity by planned moves. */
   boolean allowsShedding() {
-    return computeLostCapacity() < SHEDDING_SHARE * (double) maxServerCount;
+    return computeShedCapacity() < SHEDDING_SHARE * spareCapacity;
+  }
+
+  /** Returns whether failures have taken the capacity on which earlier shedding relied. */
+  boolean isSpareCapacityExceeded() {
+    return computeShedCapacity() > spareCapacity;
   }
 
   /** Returns the first {@code candidates}, which send heartbeats, that one round may evict. */
@@ -150,7 +176,10 @@ final class FaultBudget {
   }
 
   private double computeLostCapacity() {
-    return (double) countFaults(listLocations(List.of()))
-        + members.stream().mapToDouble(member -> 1 - member.health.capacity().share()).sum();
+    return (double) countFaults(listLocations(List.of())) + computeShedCapacity();
+  }
+
+  private double computeShedCapacity() {
+    return members.stream().mapToDouble(member -> 1 - member.health.capacity().share()).sum();
   }
 }

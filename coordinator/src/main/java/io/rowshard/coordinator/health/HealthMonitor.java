@@ -79,6 +79,10 @@ public final class HealthMonitor {
                             failedOwners.contains(server),
                             moveStallsNanos.getOrDefault(server, 0L)))
                 .toList(),
+            (int)
+                metadata.getServers().stream()
+                    .filter(server -> server.log == null && !server.isLeaving())
+                    .count(),
             loop.getMonotonicNanos());
     state = decision.state();
     publishHealth(servers);
@@ -136,6 +140,7 @@ public final class HealthMonitor {
       }
       logCapacity(server, health.capacity());
       server.health = health;
+      server.isWarm |= health.capacity().isShedding();
       server.lateReportCount = lateCounts.get(server.id);
       publishFailure(server);
     }

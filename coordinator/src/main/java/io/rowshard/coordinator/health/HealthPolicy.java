@@ -80,7 +80,11 @@ final class HealthPolicy {
   private long graceEndNanos;
 
   private HealthPolicy(
-      CoordinatorConfig config, State previous, List<Observation> observations, long nowNanos) {
+      CoordinatorConfig config,
+      State previous,
+      List<Observation> observations,
+      int downCount,
+      long nowNanos) {
     this.config = config;
     this.nowNanos = nowNanos;
     stallTimeoutNanos = config.getEffectiveStallTimeoutNanos();
@@ -94,13 +98,21 @@ final class HealthPolicy {
     recentEvictions = new ArrayList<>(previous.recentEvictions());
     recentEvictions.removeIf(eviction -> eviction.timeNanos() < horizonNanos);
     delayLimits = DelayLimits.computeLimits(observations);
-    budget = new FaultBudget(members, recentEvictions, nowNanos - config.startupGraceNanos());
+    budget =
+        new FaultBudget(members, downCount, recentEvictions, nowNanos - config.startupGraceNanos());
   }
 
-  /** Evaluates the servers that have an open log. {@code nowNanos} counts from the term's start. */
+  /**
+   * Evaluates the servers that have an open log. {@code nowNanos} counts from the term's start.
+   * {@code downCount} further servers are in service, but have none.
+   */
   static Decision evaluateServers(
-      CoordinatorConfig config, State previous, List<Observation> observations, long nowNanos) {
-    HealthPolicy policy = new HealthPolicy(config, previous, observations, nowNanos);
+      CoordinatorConfig config,
+      State previous,
+      List<Observation> observations,
+      int downCount,
+      long nowNanos) {
+    HealthPolicy policy = new HealthPolicy(config, previous, observations, downCount, nowNanos);
     boolean mayShed = config.evictionEnabled() && policy.budget.allowsShedding();
     for (Member member : policy.members) {
       member.health = member.health.withNearFailure(policy.budget.isNearFailure(member));
@@ -265,6 +277,24 @@ final class HealthPolicy {
     for (Member member : failed) {
       evictServer(
           member, member.observed.liveness() == Liveness.DEAD ? Cause.CRASH : Cause.SILENCE);
+    }
+    if (budget.isSpareCapacityExceeded()) {
+      survivors.forEach(this::restoreCapacity);
+    }
+  }
+
+  /** Offers a server its whole load again, unless its delay is high or its disk fails now. */
+  private void restoreCapacity(Member member) {
+    Observation observed = member.observed;
+    if (member.health.capacity().isReduced()
+        && !delayLimits.isDelayHigh(observed)
+        && !observed.readsFailing()
+        && !observed.diskFaulty()) {
+      member.health =
+          member
+              .health
+              .withCapacity(Capacity.FULL)
+              .withQuarantine(member.health.quarantine().endAt(nowNanos));
     }
   }
 

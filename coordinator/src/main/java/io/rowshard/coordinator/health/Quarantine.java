@@ -19,6 +19,10 @@ record Quarantine(int incidentCount, long durationNanos, long endNanos) {
     return new Quarantine(earlierCount + 1, nextNanos, nowNanos + nextNanos);
   }
 
+  Quarantine endAt(long nowNanos) {
+    return new Quarantine(incidentCount, durationNanos, Math.min(endNanos, nowNanos));
+  }
+
   Quarantine restart(long nowNanos) {
     return new Quarantine(incidentCount, durationNanos, nowNanos + durationNanos);
   }

@@ -47,7 +47,7 @@ public final class Server {
   /** The open ranges whose runs the server has recently failed to read. */
   public int unreadableRangeCount;
 
-  /** Whether the process has had an earlier log, and so has compiled its code. */
+  /** Whether the process has had an earlier log or has shed load, and so has compiled its code. */
   public boolean isWarm;
 
   public int incomingMoveCount;

@@ -44,6 +44,12 @@ public final class Assigner {
   /** Differences below this delay reflect the commit delays that clients permit, and not load. */
   private static final double NORMAL_DELAY_MILLIS = 30;
 
+  /** Leaving servers out of a recovery may add this share of the mean load to each other one. */
+  private static final double MAX_EXCESS_SHARE = 0.05;
+
+  /** A server with few ranges has little else to do, and may recover this many shares. */
+  private static final int MAX_RECOVERY_SHARE_COUNT = 2;
+
   private static final int QUEUED_MOVE_FACTOR = 3;
   private static final long MOVE_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
@@ -157,12 +163,27 @@ public final class Assigner {
       metadata.putServer(server.info.toBuilder().setLive(false));
     }
     // A snapshot's ranges need no replay, so they must not fill a server's share of the others.
+    int rangeCount = rangesByServer.stream().mapToInt(List::size).sum();
     for (List<Range> ranges : rangesByServer) {
       List<Server> candidates =
           servers.size() == 1 ? excludeSlowest(listCandidates()) : listCandidates();
+      if (!hasCapacity(candidates, rangeCount)) {
+        candidates = listHealthyServers();
+      }
       spreadRanges(ranges.stream().filter(range -> !range.isInSnapshot()).toList(), candidates);
       spreadRanges(ranges.stream().filter(Range::isInSnapshot).toList(), candidates);
     }
+  }
+
+  /** Returns whether {@code targets} can recover the ranges without the other healthy servers. */
+  private boolean hasCapacity(List<Server> targets, int rangeCount) {
+    List<Server> healthy = listHealthyServers();
+    if (healthy.size() <= targets.size() + 1) {
+      return true;
+    }
+    double meanCount = healthy.stream().mapToInt(Server::getPlannedRangeCount).average().orElse(0);
+    return (double) rangeCount / targets.size() - (double) rangeCount / healthy.size()
+        <= MAX_EXCESS_SHARE * meanCount;
   }
 
   /** The slowest recovery decides the stall, and one server's ranges do not need all others. */
@@ -193,7 +214,8 @@ public final class Assigner {
       RangeRecord record = records.get(index);
       Server target = Collections.min(targets, preferHolders(findRunHolders(record)));
       assignRecovery(ranges.get(index), record, target);
-      if (counts.mergeInt(target.id, 1, Integer::sum) == quota) {
+      if (counts.mergeInt(target.id, 1, Integer::sum)
+          == (target.isWarm ? MAX_RECOVERY_SHARE_COUNT * quota : quota)) {
         targets.remove(target);
       }
     }

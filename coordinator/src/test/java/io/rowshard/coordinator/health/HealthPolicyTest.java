@@ -175,9 +175,11 @@ final class HealthPolicyTest {
         }
       }
       long nowNanos = MILLISECONDS.toNanos(nowMillis);
+      int downCount =
+          (int) servers.stream().filter(each -> each.evicted && !each.decommissioned).count();
       HealthPolicy.Decision decision =
-          HealthPolicy.evaluateServers(CONFIG, state, observations, nowNanos);
-      assertThat(HealthPolicy.evaluateServers(CONFIG, state, observations, nowNanos))
+          HealthPolicy.evaluateServers(CONFIG, state, observations, downCount, nowNanos);
+      assertThat(HealthPolicy.evaluateServers(CONFIG, state, observations, downCount, nowNanos))
           .as("a repeated evaluation")
           .isEqualTo(decision);
       state = decision.state();
