@@ -3,7 +3,8 @@
 ## Problem
 
 The aim was 1.5 times the rows per CPU second of `1a56ca9f` in the equilibrium shape, and 18,000 at day 30. Background work was the larger half of the gap.
-**The changes here gained 4 to 10% in that shape, and reach neither aim.** About 2 of those points came from a [cache of open files](#the-cache-of-open-files) that was then removed. Every figure of `01598700` includes it.
+**The changes here gain 5 to 12% in that shape, in noisy pairs, and reach neither aim.** Their functions account for about 3 µs per row, or 4%.
+Every figure of `01598700` includes a [cache of open files](#the-cache-of-open-files), which was then removed.
 
 All figures are from three servers at 20,000 rows/s, on a 32-core Xeon guest with a load average of 20 to 90. Only clusters that ran at the same time are compared.
 Single functions are from async-profiler with kernel stacks, over 26 s.
@@ -42,6 +43,8 @@ Together, `01598700` against its parent `6eb61119`, in three simultaneous pairs 
 | Rows per server CPU second | 14,402; 14,392; 15,931 | 15,039; 15,764; 17,156 |
 | Write p99 on the overloaded machine, ms | 46; 177; 387 | 39; 202; 190 |
 | MB on a server, with its logs | 468; 468; 468 | 467; 474; 463 |
+
+Without the cache of open files, three further pairs gave 14,324; 12,693; 12,063 against 14,994; 14,256; 13,149. The machine was saturated in the last, with a write p99 above 1.5 s on both sides.
 
 ## Wrong guesses
 
