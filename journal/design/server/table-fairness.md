@@ -42,6 +42,14 @@ A read passes several threads and two followers, so a better order inside one lo
 
 The fourth row and the last three ran on a slightly later commit, while the host withheld half as much, so they do not isolate the compiler's priority. Values above 600 ms come mostly from the last seconds, after the limit has lifted.
 
+## Why the limit was removed
+
+Change 2 is in `345e0cbb` to `dbf9caa7`. On thirty VMs it took the fleet's ordinary ramp for a burst on five starved servers, and held their writes for 10 to 15 s until the run ended, while gets took 1 s.
+The earlier commit had a p99 of 0.3 to 1.4 s on the same machines. A held tenant's usual rate stands still, so it stays a burst for as long as the server is slow.
+
+A server cannot tell a burst from its own slowness, and the limit missed its target on real processes anyway. Only change 1 remains. A quota states the same intent without guessing.
+The simulator's test of 100 ms keeps its limits, and is now an expected failure.
+
 ## What failed
 
 - **The loop's lag as the signal.** At a mean lag of 2.6 ms, reads still took 50 ms. The latency of writes covers all threads and the followers.

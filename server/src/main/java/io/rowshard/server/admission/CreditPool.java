@@ -75,11 +75,6 @@ public final class CreditPool {
       this.usesCredit = usesCredit;
     }
 
-    /** Returns whether the request is part of a burst that yields to other tenants. */
-    public boolean isLimited() {
-      return tenant.isLimited;
-    }
-
     boolean usesCredit() {
       return usesCredit;
     }
@@ -88,7 +83,6 @@ public final class CreditPool {
   private final EventLoop loop;
   private final long minLimitBytes;
   private final long maxLimitBytes;
-  private final BurstLimiter bursts;
   private final Int2ObjectMap<Tenant> tenantsByTableId = new Int2ObjectLinkedOpenHashMap<>();
   private final Set<Tenant> waitingTenants = new LinkedHashSet<>();
   private long limitBytes;
@@ -104,7 +98,6 @@ public final class CreditPool {
     minLimitBytes = Math.min(MIN_LIMIT_BYTES, maxLimitBytes);
     limitBytes = minLimitBytes;
     updateNanos = loop.getMonotonicNanos();
-    bursts = new BurstLimiter(updateNanos);
   }
 
   private Tenant getTenant(int tableId) {
@@ -114,11 +107,6 @@ public final class CreditPool {
   /** Returns the bytes that {@code client} may have in flight without a credit. */
   public int getWindowBytes(ClientAccount client) {
     Tenant tenant = getTenant(client.tableId);
-    long burstBytes = (tenant.getFreeBurstBytes() - tenant.waitingBytes) / 2;
-    return (int) Math.min(getWindowBytes(tenant), Math.max(MIN_WINDOW_BYTES, burstBytes));
-  }
-
-  private int getWindowBytes(Tenant tenant) {
     if (usedBytes + tenant.waitingBytes <= limitBytes) {
       // The waiters only await the next step, so they are no sign of overload.
       return Ints.saturatedCast(limitBytes / 2);
@@ -132,8 +120,7 @@ public final class CreditPool {
   }
 
   private int getShareBytes(Tenant tenant) {
-    long tenantBytes = tenant.isLimited ? Math.min(limitBytes, tenant.burstLimitBytes) : limitBytes;
-    return Ints.saturatedCast(tenantBytes / (2 + tenant.waiters.size()));
+    return Ints.saturatedCast(limitBytes / (2 + tenant.waiters.size()));
   }
 
   /** Queues a client. {@code grantListener} gets the size of its credit, in a later step. */
@@ -197,11 +184,6 @@ public final class CreditPool {
     return true;
   }
 
-  /** Records a read, which is a reason to limit the bursts of other clients. */
-  public void recordRead(ClientAccount client) {
-    bursts.recordArrival(getTenant(client.tableId));
-  }
-
   /** Starts a request, which uses the credit of {@code client} if it has one. */
   public Request startRequest(ClientAccount client, int requestBytes) {
     if (!isUpdateScheduled) {
@@ -210,7 +192,6 @@ public final class CreditPool {
       loop.schedule(UPDATE_INTERVAL_NANOS, this::updateTenants);
     }
     Tenant tenant = getTenant(client.tableId);
-    bursts.recordArrival(tenant);
     boolean usesCredit = revokeCredit(client);
     usedBytes += usesCredit ? requestBytes : 0;
     tenant.inFlightBytes += requestBytes;
@@ -224,10 +205,8 @@ public final class CreditPool {
    *
    * @param queueNanos the mean wait of the request's batches. The log admits only what it commits
    *     soon, so this includes any backlog of the log.
-   * @param latencyNanos the time since the request's arrival at the machine
    */
-  public void finishRequest(Request request, long queueNanos, long latencyNanos) {
-    bursts.recordReply(request.tenant, request.byteCount, latencyNanos);
+  public void finishRequest(Request request, long queueNanos) {
     double gain = Math.max(-0.5, 1 - (double) queueNanos / TARGET_QUEUE_NANOS);
     // A request within its window shows no need for a higher limit. A small one does not lower it
     // either, or the few slow ones among thousands would hold it at its minimum.
@@ -244,7 +223,7 @@ public final class CreditPool {
   private void decayRates() {
     long nowNanos = loop.getMonotonicNanos();
     for (Tenant tenant : tenantsByTableId.values()) {
-      tenant.decayRates(nowNanos - updateNanos);
+      tenant.decayRate(nowNanos - updateNanos);
     }
     updateNanos = nowNanos;
   }
@@ -253,8 +232,6 @@ public final class CreditPool {
     isUpdateScheduled = false;
     decayRates();
     tenantsByTableId.values().removeIf(Tenant::isUnused);
-    bursts.update(tenantsByTableId.values(), updateNanos);
-    scheduleGrants();
   }
 
   /** Returns the tenant that gets the next credit, or null if none may get one now. */
@@ -264,8 +241,7 @@ public final class CreditPool {
     }
     Tenant next = null;
     for (Tenant tenant : waitingTenants) {
-      if (tenant.getFreeBurstBytes() > 0
-          && (next == null || tenant.getServiceBytes() < next.getServiceBytes())) {
+      if (next == null || tenant.getServiceBytes() < next.getServiceBytes()) {
         next = tenant;
       }
     }

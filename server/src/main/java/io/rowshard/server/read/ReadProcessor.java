@@ -143,7 +143,6 @@ public final class ReadProcessor {
       return;
     }
     ClientAccount client = admission.getAccount(responder.getPeer());
-    admission.getCredits().recordRead(client);
     admission.getReadScheduler().submit(new BatchRead(context, client, request, responder));
   }
 
@@ -300,7 +299,6 @@ public final class ReadProcessor {
       if (tracked.isContinuation()) {
         verify(runStep(Long.MAX_VALUE) == Status.DONE);
       } else {
-        admission.getCredits().recordRead(client);
         admission.getReadScheduler().submit(this);
       }
     }

@@ -17,7 +17,7 @@ final class CommitWindow {
   private static final long MIN_BYTES = 512 << 10;
 
   /** A client with at most this many waiting bytes is a small writer. */
-  static final int MAX_SMALL_DEMAND_BYTES = 32 << 10;
+  private static final int MAX_SMALL_DEMAND_BYTES = 32 << 10;
 
   /**
    * Small writers may use this multiple of the window. A server that lacks CPU commits slowly with

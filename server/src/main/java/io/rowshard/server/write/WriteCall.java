@@ -196,11 +196,6 @@ public final class WriteCall implements GroupCommitter.Waiter {
     return requestBytes;
   }
 
-  /** Returns whether the request is part of a burst that yields to other tables' clients. */
-  boolean isLimited() {
-    return creditRequest.isLimited();
-  }
-
   int getResponseBytes() {
     return response.writerIndex();
   }
@@ -267,8 +262,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
 
   private void finishRequest() {
     long queueNanos = totalQueueNanos / Math.max(1, batchCount);
-    long latencyNanos = factory.loop.getMonotonicNanos() - arrivalNanos;
-    factory.admission.getCredits().finishRequest(creditRequest, queueNanos, latencyNanos);
+    factory.admission.getCredits().finishRequest(creditRequest, queueNanos);
   }
 
   private void sendResponse() {

@@ -19,7 +19,6 @@ final class CreditPoolTest {
   private static final int MAX_LIMIT_BYTES = 16 << 20;
   private static final int GRANTS_AT_MIN_LIMIT = (int) MIN_LIMIT_BYTES / MIN_CREDIT_BYTES;
   private static final int TABLE_ID = 1;
-  private static final int SMALL_REQUEST_BYTES = 5_000;
 
   private record Grant(ClientAccount client, long oldestRowNanos, int byteCount) {}
 
@@ -120,8 +119,7 @@ final class CreditPoolTest {
     sendRequests(TARGET_QUEUE_NANOS / 2);
     assertThat(pool.getWindowBytes(newcomer)).isEqualTo(MAX_LIMIT_BYTES / 2);
     for (int i = 0; i < 100_000; i++) {
-      pool.finishRequest(
-          pool.startRequest(newcomer, 1_000), 2 * TARGET_QUEUE_NANOS, 2 * TARGET_QUEUE_NANOS);
+      pool.finishRequest(pool.startRequest(newcomer, 1_000), 2 * TARGET_QUEUE_NANOS);
     }
     assertThat(pool.getWindowBytes(newcomer)).isEqualTo(MAX_LIMIT_BYTES / 2);
     sendRequests(2 * TARGET_QUEUE_NANOS);
@@ -141,69 +139,6 @@ final class CreditPoolTest {
     useCredit(Iterables.getLast(grants), TARGET_QUEUE_NANOS);
 
     assertThat(Iterables.getLast(grants).client()).isSameAs(neighbor);
-  }
-
-  @Test
-  void onlyABurstBesideAnotherClientIsLimited() {
-    ClientAccount neighbor = createClient(TABLE_ID + 1);
-    assertThat(sendLoad(neighbor, 10_000, Duration.ofMinutes(2), true)).as("usual load").isFalse();
-    assertThat(sendLoad(neighbor, 15_000, Duration.ofSeconds(5), true)).as("small rise").isFalse();
-    simulation.runFor(Duration.ofSeconds(5));
-
-    assertThat(sendLoad(newcomer, 50_000, Duration.ofSeconds(3), false)).as("alone").isFalse();
-    assertThat(sendLoad(newcomer, 50_000, Duration.ofSeconds(1), true)).isTrue();
-    assertThat(sendLoad(newcomer, 50_000, Duration.ofMinutes(1), true))
-        .as("never waited")
-        .isFalse();
-  }
-
-  @Test
-  void slowBurstIsHeldAtTheMinimumUntilItsRowsAreOld() {
-    simulation.runFor(Duration.ofMinutes(1));
-    assertThat(sendLoad(newcomer, 50_000, Duration.ofSeconds(1), true)).isTrue();
-    long rowNanos = process.getMonotonicNanos();
-    LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, rowNanos));
-    runSteps();
-
-    assertThat(grants).hasSize((int) BurstLimiter.MIN_LIMIT_BYTES / MIN_CREDIT_BYTES);
-    assertThat(pool.getWindowBytes(newcomer)).isEqualTo(CreditPool.MIN_WINDOW_BYTES);
-    Duration maxAge = Duration.ofNanos(BurstLimiter.MAX_ROW_AGE_NANOS);
-    assertThat(sendLoad(newcomer, 50_000, maxAge.minusSeconds(1), true)).isTrue();
-    assertThat(sendLoad(newcomer, 50_000, Duration.ofSeconds(2), true)).isFalse();
-  }
-
-  @Test
-  void slowBurstGetsAsMuchInFlightAsAnotherTableHas() {
-    simulation.runFor(Duration.ofMinutes(1));
-    assertThat(sendLoad(newcomer, 100_000, Duration.ofSeconds(1), true)).isTrue();
-    var unused = pool.startRequest(createClient(TABLE_ID + 1), 20 * MIN_CREDIT_BYTES);
-
-    LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, process.getMonotonicNanos()));
-    simulation.runFor(Duration.ofMillis(200));
-
-    assertThat(grants).hasSize(20);
-  }
-
-  /**
-   * Sends {@code byteCount} in slow requests every 10 ms, and returns whether the last one was
-   * limited.
-   */
-  private boolean sendLoad(
-      ClientAccount client, int byteCount, Duration duration, boolean hasReader) {
-    ClientAccount reader = createClient(TABLE_ID + 2);
-    boolean isLimited = false;
-    for (long i = duration.toMillis() / 10; i > 0; i--) {
-      if (hasReader) {
-        pool.recordRead(reader);
-      }
-      for (int sentBytes = 0; sentBytes < byteCount; sentBytes += SMALL_REQUEST_BYTES) {
-        CreditPool.Request request = pool.startRequest(client, SMALL_REQUEST_BYTES);
-        isLimited = request.isLimited();
-        pool.finishRequest(request, 0, 10 * BurstLimiter.TARGET_DELAY_NANOS);
-      }
-      simulation.runFor(Duration.ofMillis(10));
-    }
-    return isLimited;
   }
 
   private void sendRequests(long queueNanos) {
@@ -238,7 +173,7 @@ final class CreditPoolTest {
   private void useCredit(Grant grant, long queueNanos) {
     CreditPool.Request request = pool.startRequest(grant.client(), grant.byteCount());
     assertThat(request.usesCredit()).isTrue();
-    pool.finishRequest(request, queueNanos, queueNanos);
+    pool.finishRequest(request, queueNanos);
     runSteps();
   }
 
