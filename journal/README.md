@@ -141,6 +141,7 @@ Add each new design entry or measurement to the index below.
 ### Other interfaces
 
 - [Change streams](design/interfaces/change-streams.md)
+- [Standby clusters](design/interfaces/standby.md)
 - [Files: each exported record describes itself](design/interfaces/export-metadata.md)
 - [The gRPC gateway](design/interfaces/gateway.md)
 - [Columns without a family in the HBase API](design/interfaces/hbase-columns-without-family.md)

@@ -11,7 +11,7 @@ Consumers need each write once, in the order of its row, across failovers, split
 | Order | A position from a tick of the coordinator and a counter of the server. It is in the redo record, so replays and copies keep it. | Log sequence numbers change with the owner. Timestamps depend on clocks. |
 | Storage | A separate change file for each flush, in the order of positions. The run format is unchanged, a reader decompresses one block, and a merge is a concatenation. | Keeping the flushed runs, with a namespace for positions. It writes no second copy, but a reader must sort a whole run, and a long retention needs a second kind of compaction. Not built, so not measured. |
 | What is safe to serve | The server samples its position, and waits as a read does. | A barrier in each idle log every 250 ms, which also costs while nobody reads. |
-| A full copy | Pages of an ordinary scan, each with the position that it reflects | State pages from runs. A standby will need those, and the idempotency keys, which changes omit. |
+| A full copy | Pages of an ordinary scan, each with the position that it reflects | State pages from runs. A [standby](standby.md) has its own copy, with idempotency keys. |
 | A short cursor | A page names the lowest position that is equivalent for its keys, so neighbors coalesce. | Ending pages at the bounds of ticks, which adds up to a tick of delay. |
 
 ## Manifests

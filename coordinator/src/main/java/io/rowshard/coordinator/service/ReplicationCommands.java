@@ -6,10 +6,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.protocol.Feature;
+import io.rowshard.protocol.cluster.LossBounds;
 import io.rowshard.protocol.cluster.ReplicationRoles;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.LossBound;
 import io.rowshard.protocol.proto.Replication.Role;
 import io.rowshard.protocol.proto.ReplicationCommand;
 import io.rowshard.protocol.proto.ReplicationReport;
@@ -103,6 +107,14 @@ final class ReplicationCommands {
             ReplicationRoles.hasRole(info, Role.DRAINING) && findEnforcementWait(table) == null)
         .addAllSplitKeys(
             includesSplitKeys ? ConditionalTableChanges.listSplitKeys(table) : List.of());
+    if (includesSplitKeys) {
+      long cutoffMillis = TableExpiry.computeKeyCutoffMillis(info, metadata.getExpiryTimeMillis());
+      table.ranges.stream()
+          .map(Range::getLossBound)
+          .filter(bound -> bound.getEventTimeMillis() > cutoffMillis)
+          .reduce(LossBounds::mergeBounds)
+          .ifPresent(report::setKeyLoss);
+    }
     ReplicationLink link = findLink(table);
     if (link != null) {
       link.addToReport(report);
@@ -173,6 +185,7 @@ final class ReplicationCommands {
           .setReplicationId(command.getReplicationId())
           .setRole(Role.PRIMARY)
           .setAttached(true)
+          .setKnownLossNumber(table.findLastLossNumber())
           .setPeerClusterId(command.getClusterId())
           .addAllPeerAddresses(Lists.transform(addresses, Address::toString));
       addLink(metadata.putTable(table.record.toBuilder().clearStandby().setTable(info)));
@@ -280,6 +293,10 @@ final class ReplicationCommands {
             Code.UNAVAILABLE, "the source has not learned yet that its former standby was dropped");
       }
       requireNoReplication(primary);
+      TableCommands.requireValid(
+          !LossBounds.isUnrepaired(source.getKeyLoss(), primary),
+          "table '%s' of the source awaits the repair of a loss; run 'finish-repair' there first"
+              .formatted(name));
       parseAddresses(source.getAddressesList());
       // Each server gets about as many ranges as one of the source has.
       int stride =
@@ -296,6 +313,18 @@ final class ReplicationCommands {
         creation.addSplitKeys(source.getSplitKeys(index));
       }
       Table table = context.tables().createTable(creation.build(), baseVersion);
+      if (source.hasKeyLoss()) {
+        // Like the primary, a promoted table must refuse a replay whose key may be lost.
+        LossBound bound =
+            LossBound.newBuilder()
+                .setEventTimeMillis(source.getKeyLoss().getEventTimeMillis())
+                .build();
+        List.copyOf(table.ranges)
+            .forEach(
+                range ->
+                    metadata.updateRange(
+                        range, range.decodeRecord().toBuilder().setLossBound(bound).build()));
+      }
       TableInfo.Builder info = table.getInfo().toBuilder();
       info.getReplicationBuilder()
           .setReplicationId(command.getToken())

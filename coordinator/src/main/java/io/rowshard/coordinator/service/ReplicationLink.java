@@ -344,6 +344,7 @@ final class ReplicationLink {
             .setRole(Role.PRIMARY)
             .setGeneration(getReplication().getGeneration() + 1)
             .setSourcePurgeVersion(info.getPurgeVersion())
+            .setKnownLossNumber(table.findLastLossNumber())
             .clearRetentionTimeMillis()
             .clearLossWindowStartMillis()
             .clearHandover();

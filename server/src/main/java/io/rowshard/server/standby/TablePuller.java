@@ -50,6 +50,9 @@ final class TablePuller {
   /** A step visits all spans, so the responses within this time share one. */
   private static final long STEP_DELAY_NANOS = MILLISECONDS.toNanos(5);
 
+  /** A range with a backlog refuses pages during each flush, which is far shorter than a tick. */
+  private static final long REFUSAL_POLL_NANOS = MILLISECONDS.toNanos(20);
+
   private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(60);
   private static final int MIN_RESPONSE_BYTES = 32 << 10;
@@ -161,6 +164,9 @@ final class TablePuller {
 
   private void routeSpans(Range range, Map<Address, List<Pull>> pullsByServer) {
     String refusal = pages.findRefusal(range);
+    if (refusal != null) {
+      timer.runBy(loop.getMonotonicNanos() + REFUSAL_POLL_NANOS);
+    }
     Set<Address> servers = new HashSet<>();
     for (SourceSpan span : refusal == null ? range.listSourceSpans() : List.<SourceSpan>of()) {
       boolean isRouted =
@@ -322,6 +328,7 @@ final class TablePuller {
         }
         if (page.getStatus() == ChangePage.Status.EXPIRED) {
           metrics.standbyResyncs.increment();
+          hasBacklog = true;
           sink.restartCopy(pull.part.span());
         } else {
           // After a loss or a rollback, the standby may have the better copy, so it only waits.

@@ -122,6 +122,12 @@ public final class ChangeService {
         && request.getSpans(0).hasCopyPoint();
   }
 
+  /** Returns whether the last loss of {@code range} is one that its standby was created with. */
+  private static boolean precedesReplication(Range range) {
+    return range.getLossBound().getLossNumber()
+        <= range.getTable().getReplication().getKnownLossNumber();
+  }
+
   /** Within a generation of a replication, the primary's stream cannot change. */
   private static boolean hasRequestedStream(TableInfo table, ReadChangesRequest request) {
     if (request.getReplicationId() == 0) {
@@ -320,7 +326,7 @@ public final class ChangeService {
         return completedFuture(gap);
       }
       if (span.getPosition() < lossPosition
-          && !(restarts && span.getPosition() == 0)
+          && !(restarts && span.getPosition() == 0 && precedesReplication(range))
           && !request.getAcknowledgedLossPositionsList().contains(lossPosition)) {
         return completedFuture(
             createFailure(Status.DATA_LOST, "an operator has accepted a loss of data in " + range)

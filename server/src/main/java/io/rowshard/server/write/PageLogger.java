@@ -1,6 +1,7 @@
 package io.rowshard.server.write;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.runtime.EventLoop;
@@ -24,6 +25,12 @@ public final class PageLogger {
   private static final long GROUP_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   private static final long BACKLOG_POLL_NANOS = MILLISECONDS.toNanos(2);
+
+  /**
+   * A page waits for its range's flush, because its state cannot be applied with a later page. It
+   * gives up after this time without progress, because the pages of other ranges wait behind it.
+   */
+  private static final long REFUSAL_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   /** Clients with smaller backlogs go first. */
   private static final long DEMAND_BYTES = 1 << 20;
@@ -60,8 +67,8 @@ public final class PageLogger {
   }
 
   /**
-   * Applies {@code page} until it ends, {@code range} refuses it or {@code isCurrent} turns false.
-   * The future fails if the page is malformed or a run is unreadable.
+   * Applies {@code page} until it ends, {@code range} keeps refusing it or {@code isCurrent} turns
+   * false. The future fails if the page is malformed or a run is unreadable.
    */
   public CompletableFuture<Void> logPage(
       Range range, StandbySink.Page page, BooleanSupplier isCurrent) {
@@ -75,6 +82,7 @@ public final class PageLogger {
     private final StandbySink.Page page;
     private final BooleanSupplier isCurrent;
     private final CompletableFuture<Void> finished;
+    private long refusalDeadlineNanos = Long.MAX_VALUE;
 
     Application(
         Range range,
@@ -88,11 +96,18 @@ public final class PageLogger {
     }
 
     void runStep() {
-      if (!isCurrent.getAsBoolean() || findRefusal(range) != null) {
+      long nowNanos = loop.getMonotonicNanos();
+      if (!isCurrent.getAsBoolean()
+          || range.getState() != Range.State.OPEN
+          || nowNanos > refusalDeadlineNanos) {
         finished.complete(null);
+      } else if (findRefusal(range) != null) {
+        refusalDeadlineNanos = Math.min(refusalDeadlineNanos, nowNanos + REFUSAL_TIMEOUT_NANOS);
+        loop.schedule(BACKLOG_POLL_NANOS, this::runStep);
       } else if (!groups.admits(DEMAND_BYTES, 0) || flusher.isServerBehind(0)) {
         loop.schedule(BACKLOG_POLL_NANOS, this::runStep);
       } else {
+        refusalDeadlineNanos = Long.MAX_VALUE;
         try {
           switch (logRecord(range, page)) {
             case HAS_MORE -> steps.execute(this::runStep);

@@ -41,6 +41,7 @@ final class StandbyProcessTest {
   private int eventCount;
 
   @Test
+  @SuppressWarnings("FutureReturnValueIgnored") // The close reports the failed write.
   void replayAfterTheLossOfThePrimaryBillsEachEventOnce(@TempDir Path directory) {
     try (TestCluster east =
             TestCluster.start(

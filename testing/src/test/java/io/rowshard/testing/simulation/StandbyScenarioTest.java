@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rowshard.client.Change;
 import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Permission;
 import io.rowshard.client.Put;
 import io.rowshard.client.ReplicationStatus;
@@ -337,6 +338,45 @@ class StandbyScenarioTest {
     assertFailure(promoteStandby(/* force= */ false), "accepted a loss");
     simulation.await(promoteStandby(/* force= */ true));
     assertThat(readStandbyValue()).isEqualTo("first");
+  }
+
+  @Test
+  void promotedTableRefusesAReplayWhoseKeyThePrimaryHadLost() {
+    long eventTimeMillis = primary.observerProcess.getWallClockMillis();
+    primary.save(createIncrement(1).idempotencyKey(KEY, eventTimeMillis));
+    loseRuns(primary.cluster, primary.getAdmin());
+    assertFailure(
+        admin.getReplications().createReplication(TABLE, getAddress(primary.cluster)),
+        "finish-repair");
+    simulation.await(
+        primary.getAdmin().finishRepair(simulation.await(primary.getAdmin().listPendingRepairs())));
+    createStandby();
+    simulation.await(promoteStandby(/* force= */ false));
+
+    assertThat(
+            primary
+                .awaitFailure(client.write(createIncrement(1).idempotencyKey(KEY, eventTimeMillis)))
+                .getCode())
+        .isEqualTo(ErrorCode.KEY_EXPIRED);
+  }
+
+  @Test
+  void lossOfThePrimaryStopsACopyThatHasNotStarted() {
+    cluster
+        .getServers()
+        .forEach(
+            server ->
+                primary
+                    .cluster
+                    .getServers()
+                    .forEach(
+                        source -> primary.network.block(server.getMachine(), source.getMachine())));
+    simulation.await(admin.getReplications().createReplication(TABLE, getAddress(primary.cluster)));
+    loseRuns(primary.cluster, primary.getAdmin());
+    primary.network.heal();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(getStatus().problem().orElseThrow()).contains("accepted a loss");
   }
 
   @Test

@@ -1,0 +1,54 @@
+# Standby clusters
+
+## Problem
+
+Losing a site loses everything since the last backup. A second cluster must follow a table closely enough that workers can replay a few seconds, and bill each event once.
+[Replication](../../../docs/internals/replication.md) describes the result. The rejected options below were argued, not built.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who moves the data | Each server of the standby pulls for its own ranges. Scale and failover come with the ranges. | A separate process with the client's reader. It needs its own failover, partitioning and a cursor that commits with the data. |
+| The copy | The primary returns a span's changes and its next entries at the same position, so one cursor covers both. | Shipping runs, with position bounds in every run summary and rules for dropped tombstones. It would resend only newer runs after an outage, but changes the run format and compaction. |
+| | | The public full copy. It has no idempotency keys, delete markers or expiry timestamps, and holds a whole row in memory. |
+| Where the cursor is | In each redo record, and in the manifest at a flush | An approximate cursor with idempotent application. A repeated suffix is not idempotent, and a row would go back while its keys do not. |
+| The log record | An ordinary record of a private session | A new kind of record, which every path of the recovery would have to know |
+| Expiry | Reads use the standby's clock, and merges the primary's expiry time at the last contact. An append whose base has expired copies the span again. | Cutoffs in each page. Reads would show expired cells during an outage, and each span would store two more values. |
+| Role changes | Each coordinator only reads its peer, and derives its next role with a pure function. | Commands between the clusters, or a command line that drives both. Each needs its own rules for lost and delayed messages. |
+| A restarted primary | It takes writes at once, and is fenced at its first contact. | Refusing writes until the standby answers. The loss of the standby's site would then stop the primary at its next restart. |
+| `waitUntilStandbyApplied` | Positions, through any server, which shares one call to the coordinator among its writers | The watermark, which depends on clocks |
+
+The cost of the chosen copy is that an outage beyond the retention copies whole ranges again, during which the table cannot be promoted.
+
+## Measurements
+
+`benchmark/probes/run standby`, beside `streams` with `STREAMS=none`: three servers each, 20,000 rows/s, 30 s after a warm-up of 30 s. The machine had 32 cores and a load average of 80 to 100. Its kernel has no
+`netem`, so **the link had no delay**.
+
+| Figure | Target | Runs |
+|---|---|---|
+| Age of the committed watermark, which bounds the lag from above, p99 | 2 s | @LAG@ |
+| The primary's CPU per row, over that without a stream | 10% | @CPU@ |
+| `promote --force`, including the start of the command's JVM | 10 s | @PROMOTE@ |
+
+A stream with one reader cost 11 to 18% [by itself](change-streams.md#measurements), so the change files stand in the way of the CPU target. About half of the watermark's age is its collection, and the rest is the interval between polls.
+
+## What the checks found
+
+- A state page ended when its *input* reached a limit, and a cell counts as input before it is written. A cell of 10 MB therefore ended every page before itself. Only the test on real processes had such a cell.
+- A standby with a small log refused pages during each flush, and asked again only at its next tick. It fell behind the retention, copied again, and never finished (one seed in 400). A page now waits for the flush, and a refusal is polled after 20 ms.
+- Six injected bugs are found. `StandbySimulationTest` keeps five; a cursor that later flushes omit from the manifest took 89 s of seeds, too long for CI.
+- The first failing seed was the checker's: it took a row's least expected state after the read, and so from a later read.
+- From reading the code: a standby that was created after the primary had accepted a loss lacked its bound on lost idempotency keys, so a replay after a promotion could have counted twice.
+
+## What remains
+
+- **Checks:** 5,000 seeds of `--standby` (@SEEDS@ have run), an independent test of the runbook, TLS, and a link of 80 ms on real processes. The simulation omits the faults in `StandbySimulation.EXCLUDED_FAULTS`, above all wrong clocks, and its table has no time to live.
+- **Scale:** nothing has run above seven servers. Each server of the standby holds the primary's routes as objects (`SourceRoutes`), and `StandbyProgress.summarize` visits all ranges at each tick of the coordinator, for the gauges. Run `FleetLoad` with a standby.
+- **Memory:** `StateScan` reserves nothing for a large cell or for its runs' read buffers.
+- **`replication verify`:** `StateScan` can produce a digest of a page at a position, and the standby can compare it where `PageApplication` would apply it. Both sides must use the same cutoffs.
+- **`replication rejoin`:** today three commands, with a full copy. An incremental one must also delete the former primary's unreplicated idempotency keys, which a copy never does.
+- **`promote --allow-incomplete`:** it should give the ranges that are being copied a `LossBound`, so that replays are refused there. `replication delete --force` does not.
+- The Kafka sink and the gateway lack `waitUntilStandbyApplied`, and `rowshard status` does not list replications.
+- A drop is refused instead of mirrored, and the HBase adapter's write fences are not mirrored.
