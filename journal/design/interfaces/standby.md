@@ -28,11 +28,11 @@ The cost of the chosen copy is that an outage beyond the retention copies whole 
 
 | Figure | Target | Runs |
 |---|---|---|
-| Age of the committed watermark, which bounds the lag from above, p99 | 2 s | @LAG@ |
-| The primary's CPU per row, over that without a stream | 10% | @CPU@ |
-| `promote --force`, including the start of the command's JVM | 10 s | @PROMOTE@ |
+| Age of the committed watermark, which bounds the lag from above, p99 | 2 s | 1,533, 1,598 and 1,534 ms |
+| The primary's CPU per row, over that without a stream | 10% | **18, 20 and 23%** |
+| `promote --force`, including the start of the command's JVM | 10 s | 1.9, 1.8 and 2.8 s |
 
-A stream with one reader cost 11 to 18% [by itself](change-streams.md#measurements), so the change files stand in the way of the CPU target. About half of the watermark's age is its collection, and the rest is the interval between polls.
+A stream with one reader cost 11 to 18% [by itself](change-streams.md#measurements), so the change files probably stand in the way of the CPU target. The standby's share was not profiled.
 
 ## What the checks found
 
@@ -44,7 +44,7 @@ A stream with one reader cost 11 to 18% [by itself](change-streams.md#measuremen
 
 ## What remains
 
-- **Checks:** 5,000 seeds of `--standby` (@SEEDS@ have run), an independent test of the runbook, TLS, and a link of 80 ms on real processes. The simulation omits the faults in `StandbySimulation.EXCLUDED_FAULTS`, above all wrong clocks, and its table has no time to live.
+- **Checks:** 5,000 seeds of `--standby` (a few hundred have run), an independent test of the runbook, TLS, and a link of 80 ms on real processes. The simulation omits the faults in `StandbySimulation.EXCLUDED_FAULTS`, above all wrong clocks, and its table has no time to live.
 - **Scale:** nothing has run above seven servers. Each server of the standby holds the primary's routes as objects (`SourceRoutes`), and `StandbyProgress.summarize` visits all ranges at each tick of the coordinator, for the gauges. Run `FleetLoad` with a standby.
 - **Memory:** `StateScan` reserves nothing for a large cell or for its runs' read buffers.
 - **`replication verify`:** `StateScan` can produce a digest of a page at a position, and the standby can compare it where `PageApplication` would apply it. Both sides must use the same cutoffs.
