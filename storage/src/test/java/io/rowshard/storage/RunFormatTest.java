@@ -208,9 +208,9 @@ class RunFormatTest {
     summary[0] = 5;
     assertThatThrownBy(() -> fixture.simulation.await(open(fixture, file, summary)))
         .hasMessageContaining("format version 5, expected 1 to 4");
-    List<ByteBuf> records = List.of(Unpooled.wrappedBuffer(new byte[] {6}));
+    List<ByteBuf> records = List.of(Unpooled.wrappedBuffer(new byte[] {7}));
     assertThatThrownBy(() -> fixture.simulation.await(fixture.store.replay(records)))
-        .hasMessageContaining("format version 6, expected 1 to 5");
+        .hasMessageContaining("format version 7, expected 1 to 6");
   }
 
   @ParameterizedTest
