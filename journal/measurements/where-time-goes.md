@@ -115,3 +115,4 @@ Running the optimizing compiler at the lowest priority on half of the servers mo
 1. Do datagrams lower the CPU of a real network path, and how many does a starved machine drop? Loopback has no driver and loses none.
 2. Does a recovery get shorter once its steps no longer wait for whole iterations of a saturated loop? One machine does not have the VMs' round trips or their cost of sending.
 3. A rack's loss stalled for 15 s after that change. Is the cause shedding, datagrams or the hosts? Variants on the same machines separate them.
+4. The hosts differ too much between clusters. How do the stalls compare with those of 1a56ca9f when both alternate on the same machines?
