@@ -2,10 +2,17 @@ package io.rowshard.storage;
 
 import static io.rowshard.storage.TestMutation.deleteRow;
 import static io.rowshard.storage.TestMutation.put;
+import static io.rowshard.storage.TestMutation.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.rowshard.protocol.client.CompoundMutation;
+import io.rowshard.protocol.client.CompoundMutation.Kind;
+import io.rowshard.protocol.client.CompoundMutation.Step;
 import io.rowshard.protocol.proto.CellSelection;
+import io.rowshard.protocol.proto.ExpiryPause;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
@@ -35,50 +42,86 @@ class BackfillScanTest {
     fixture.reopen(1, "", "");
 
     fixture.files.readBytes = 0;
-    assertThat(scanSince(fixture, nowMillis - DAY_MILLIS)).containsOnlyKeys("row-live");
+    assertThat(scanSince(fixture, nowMillis - DAY_MILLIS, /* isReversed= */ false))
+        .containsOnlyKeys("row-live");
     long windowBytes = fixture.files.readBytes;
-    assertThat(scanSince(fixture, nowMillis - 5L * DAY_MILLIS)).hasSize(2001);
+    assertThat(scanSince(fixture, nowMillis - 5L * DAY_MILLIS, /* isReversed= */ false))
+        .hasSize(2001);
 
     assertThat(windowBytes).isLessThan(fixture.files.readBytes / 20);
     fixture.closeAndAssertNoLeak();
   }
 
-  @Property(tries = 200)
+  @Property(tries = 500, seed = "1")
   void scanEqualsTheFilteredTable(@ForAll long seed) {
-    StoreFixture fixture = createFixture(seed);
-    fixture.showsTimestamps = true;
     Random random = new Random(seed);
+    StoreFixture fixture =
+        random.nextBoolean()
+            ? createFixture(seed)
+            : new StoreFixture(seed, StoreFixture.createSmallConfig(1 << 20).build());
+    fixture.showsTimestamps = true;
+    if (random.nextBoolean()) {
+      fixture.setExpiry(Duration.ofMillis(2_000 + random.nextInt(1_000)), Duration.ofHours(1));
+    }
     long nowMillis = fixture.process.getWallClockMillis();
+    if (random.nextInt(3) == 0) {
+      // As after a restore, cells below its end get expiry timestamps.
+      fixture.table =
+          fixture.table.toBuilder()
+              .setMinTimestampMillis(0)
+              .addExpiryPauses(
+                  ExpiryPause.newBuilder().setStartMillis(nowMillis - 700).setEndMillis(nowMillis))
+              .build();
+    }
     for (int run = 0; run < 8; run++) {
       // A future timestamp is in every window, so that omitting its replacement would show.
       long baseMillis = nowMillis + random.nextInt(-20, 5) * 100L;
       for (int count = random.nextInt(1, 5); count > 0; count--) {
-        String row = "row-" + random.nextInt(3);
-        String column = "c" + random.nextInt(2);
-        fixture.apply(
-            switch (random.nextInt(12)) {
-              case 0 -> deleteRow(row);
-              case 1 -> put(row, column, "live-" + run);
-              default -> put(row, column, baseMillis + random.nextInt(2), "late-" + run);
-            });
+        fixture.apply(generateMutation(random, baseMillis + random.nextInt(2), run));
       }
       fixture.flush();
       if (random.nextInt(6) == 0) {
         fixture.reopen(1, "", "");
       }
+      fixture.simulation.runFor(Duration.ofMillis(random.nextInt(2) * random.nextInt(400)));
       long startMillis = nowMillis + random.nextInt(-20, 5) * 100L + random.nextInt(3);
-      var actual = scanSince(fixture, startMillis);
+      var before = filterTable(fixture, startMillis);
+      var actual = scanSince(fixture, startMillis, random.nextBoolean());
 
-      Map<String, Map<String, String>> expected = new TreeMap<>();
-      fixture
-          .scanAll()
-          .forEach(
-              (row, cells) ->
-                  expected.put(
-                      row, Maps.filterValues(cells, cell -> parseTimestamp(cell) >= startMillis)));
-      assertThat(actual).isEqualTo(Maps.filterValues(expected, cells -> !cells.isEmpty()));
+      // Cells may expire between the scans.
+      assertThat(actual).isIn(before, filterTable(fixture, startMillis));
     }
     fixture.closeAndAssertNoLeak();
+  }
+
+  private static TestMutation generateMutation(Random random, long timestampMillis, int run) {
+    String row = "row-" + random.nextInt(3);
+    String column = "c" + random.nextInt(2);
+    String value = run + "v".repeat(random.nextInt(6) == 0 ? 5_000 : 1);
+    return switch (random.nextInt(16)) {
+      case 0 -> deleteRow(row);
+      case 1 -> put(row, column, value);
+      case 2 -> TestMutation.append(row, column, value);
+      case 3, 4, 5 -> {
+        Step step =
+            random.nextBoolean()
+                ? new Step(Kind.PUT, timestampMillis, toBytes(column), toBytes(value))
+                : new Step(Kind.DELETE, timestampMillis, toBytes(column), new byte[0]);
+        boolean usesDeleteMarkers = random.nextBoolean();
+        yield TestMutation.of(
+            row, new CompoundMutation(null, List.of(step), false, usesDeleteMarkers, false));
+      }
+      default -> put(row, column, timestampMillis, value);
+    };
+  }
+
+  private static Map<String, Map<String, String>> filterTable(
+      StoreFixture fixture, long startMillis) {
+    return Maps.filterValues(
+        Maps.transformValues(
+            fixture.scanAll(),
+            cells -> Maps.filterValues(cells, cell -> parseTimestamp(cell) >= startMillis)),
+        cells -> !cells.isEmpty());
   }
 
   private static StoreFixture createFixture(long seed) {
@@ -92,21 +135,25 @@ class BackfillScanTest {
   }
 
   private static NavigableMap<String, Map<String, String>> scanSince(
-      StoreFixture fixture, long startMillis) {
+      StoreFixture fixture, long startMillis, boolean isReversed) {
     NavigableMap<String, Map<String, String>> rows = new TreeMap<>();
-    String startKey = "";
+    String resumeKey = "";
     do {
       StoreFixture.Page page =
           fixture.simulation.await(
               fixture.scanAsync(
                   StoreFixture.createScanRequest(
-                          TestMutation.toBytes(startKey), new byte[0], 10_000, 1 << 20)
+                          toBytes(isReversed ? "" : resumeKey),
+                          toBytes(isReversed ? resumeKey : ""),
+                          10_000,
+                          1 << 20)
                       .toBuilder()
+                      .setReversed(isReversed)
                       .setSelection(CellSelection.newBuilder().setStartMillis(startMillis))
                       .build()));
       rows.putAll(page.rows());
-      startKey = page.resumeKey();
-    } while (!startKey.isEmpty());
+      resumeKey = page.resumeKey();
+    } while (!resumeKey.isEmpty());
     return rows;
   }
 }

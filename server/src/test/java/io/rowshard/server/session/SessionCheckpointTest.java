@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.runtime.MemoryPool;
+import io.rowshard.simulator.Simulation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,6 +134,84 @@ final class SessionCheckpointTest {
         (id, outcome) -> storedOutcomes.get(id).add(outcome));
 
     assertThat(storedOutcomes).usingRecursiveComparison().isEqualTo(expectedOutcomes);
+  }
+
+  /** Version 3 has no cache, so it shows a change that leaves a cached encoding in use. */
+  @Property(tries = 50, seed = "1")
+  void versionsAgreeAfterEveryKindOfChange(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    SessionMemory memory =
+        new SessionMemory(
+            new Simulation(seed).addMachine("server").startProcess(),
+            new MemoryPool(1 << 30),
+            new SimpleMeterRegistry().counter("evictions"));
+    RangeSessions live = new RangeSessions(new byte[0], NOW);
+    live.chargeMemory(memory);
+    RangeSessions.Now now = NOW;
+    for (int step = 0; step < 400; step++) {
+      SessionId id = new SessionId(random.nextInt(12), -1);
+      long sequence = live.getHighestSequence(id);
+      long[] unknownSequences = {Math.max(1, sequence - random.nextInt(4))};
+      switch (random.nextInt(14)) {
+        case 0 -> live.acknowledgeOutcomes(id, sequence, unknownSequences);
+        case 1 ->
+            live.acknowledgeIntervals(
+                id, live.findAcknowledgedIntervals(id, sequence + 1, unknownSequences));
+        case 2 -> live.purgeOutcomes(live.listLastOutcomes(), now);
+        case 3 -> live.finishRestore(key -> key[0] > -100, now);
+        case 4 -> {
+          long elapsedMillis = random.nextInt(200_000);
+          now =
+              new RangeSessions.Now(
+                  now.clusterMillis() + elapsedMillis, now.monotonicMillis() + elapsedMillis);
+          live.expireSessions(now);
+        }
+        case 5 -> {
+          live.releaseMemory();
+          live = new RangeSessions(live.createCheckpoint(ClusterVersion.V2), now);
+          live.chargeMemory(memory);
+        }
+        case 6 -> {
+          live.startSpill();
+          byte[] spilled = live.createCheckpoint(ClusterVersion.V2);
+          live.finishSpill();
+          live.acknowledgeOutcomes(id, sequence, unknownSequences);
+          if (live.hasSpilledMarks()) {
+            live.reloadMarks(spilled, now);
+          }
+        }
+        default -> {
+          sequence += 1 + random.nextInt(2) * random.nextInt(200);
+          long deadlineMillis = now.clusterMillis() + random.nextInt(30_000);
+          live.advanceSession(id, sequence, deadlineMillis, now);
+          if (random.nextInt(4) > 0) {
+            byte[] payload = generateBytes(random);
+            byte[] rowKey = {(byte) random.nextInt()};
+            live.retainOutcome(
+                id,
+                new RetainedOutcome(sequence, deadlineMillis, WriteOutcome.SAVED, payload, rowKey));
+          }
+        }
+      }
+
+      assertThat(describeCheckpoint(live.createCheckpoint(ClusterVersion.V2)))
+          .isEqualTo(describeCheckpoint(live.createCheckpoint(ClusterVersion.V1)));
+    }
+  }
+
+  private static List<String> describeCheckpoint(byte[] checkpoint) throws IOException {
+    List<String> items = new ArrayList<>();
+    SessionCheckpoint.Floors floors =
+        SessionCheckpoint.decode(
+            checkpoint,
+            (id, sequence, deadlineMillis) -> items.add(id + " " + sequence + " " + deadlineMillis),
+            (id, outcome) -> {
+              ByteBuf encoding = Unpooled.buffer();
+              outcome.write(encoding);
+              items.add(ByteBufUtil.hexDump(encoding));
+            });
+    items.add(floors.toString());
+    return items;
   }
 
   @Property(tries = 5_000, seed = "1")

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.rowshard.client.ClientConfig;
+import io.rowshard.client.internal.ClientCore;
+import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.cluster.LogLeases;
 import io.rowshard.protocol.proto.RelayedConfirmations;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.ClusterNetwork;
@@ -17,6 +21,8 @@ import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Leases in a cluster that is large enough for relays. Durations are virtual. */
@@ -132,6 +138,77 @@ final class LeaseRelayScenarioTest {
         .as("the value of the confirmations")
         .isEqualTo(3);
     assertThat(callFirstRelay(otherEntry).getServerIdsCount()).isEqualTo(SERVER_COUNT - 1);
+  }
+
+  /** The relays hold fresh confirmations from all witnesses when the partition starts. */
+  @Test
+  void relaysInAMinorityRenewNoLeaseBeyondThePartitionsFirstTenSeconds() {
+    startCluster(ClusterVersion.LATEST);
+    List<Node> minority = listHoldersAndRelays();
+    scenario.cluster.getCoordinators().forEach(Node::kill);
+    simulation.runFor(Duration.ofMillis(15_000 + new Random(seed).nextInt(2_000)));
+    partitionWithClient(minority);
+    scenario.save(Scenario.createPut("early"));
+
+    simulation.runFor(Duration.ofNanos(LogLeases.DURATION_NANOS));
+
+    scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
+  }
+
+  /** The relays keep their old maps, and reach both the owner and the other witnesses. */
+  @Test
+  void relaysThatBridgeAPartitionRenewNoLeaseAfterTheDeclaration() {
+    startCluster(ClusterVersion.LATEST);
+    List<Node> holders = listHolders();
+    List<Node> connected = listHoldersAndRelays();
+    List<Node> others =
+        listServersById().stream().filter(server -> !connected.contains(server)).toList();
+    for (Node coordinator : scenario.cluster.getCoordinators()) {
+      connected.forEach(server -> disconnect(server.getMachine(), coordinator.getMachine()));
+    }
+    for (Node other : others) {
+      holders.forEach(holder -> disconnect(holder.getMachine(), other.getMachine()));
+      disconnect(scenario.clientMachine, other.getMachine());
+    }
+    ClientCore operator =
+        SimulatedCluster.createClient(
+            scenario.observerProcess,
+            others,
+            ClientConfig.builder().deliveryTimeout(Duration.ofMinutes(2)),
+            ClientTuning.defaults());
+    simulation.runFor(Duration.ofSeconds(3));
+
+    simulation.await(
+        operator
+            .getAdmin()
+            .declareReplicasLost(
+                holders.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new)));
+
+    assertThat(countRelayCalls()).isPositive();
+    scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
+  }
+
+  /** Returns the holders of the owner's current segment. */
+  private List<Node> listHolders() {
+    scenario.save(Scenario.createPut("<marker>"));
+    return listServersById().stream().filter(LogLeaseScenarioTest::hasMarker).toList();
+  }
+
+  private List<Node> listHoldersAndRelays() {
+    return Stream.concat(listHolders().stream(), listServersById().stream().limit(6))
+        .distinct()
+        .toList();
+  }
+
+  private void partitionWithClient(List<Node> servers) {
+    scenario.network.partition(
+        Stream.concat(Stream.of(scenario.clientMachine), servers.stream().map(Node::getMachine))
+            .toList());
+  }
+
+  private void disconnect(SimulatedMachine first, SimulatedMachine second) {
+    scenario.network.block(first, second);
+    scenario.network.block(second, first);
   }
 
   private RelayedConfirmations callFirstRelay(ServerInfo caller) {

@@ -438,7 +438,7 @@ class LogLeaseScenarioTest {
     scenario.network.partition(side);
   }
 
-  private static boolean hasMarker(Node server) {
+  static boolean hasMarker(Node server) {
     return !listFilesWithText(server, "<marker>").isEmpty();
   }
 
