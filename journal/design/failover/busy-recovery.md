@@ -34,7 +34,7 @@ So with these holders, a read needs about 0.15 s and 1 s, if the machines have a
 | A holder has up to four segments in progress, and an owner four pages. A scan takes its requests when its thread starts. Both use the pool that has one thread for each core. | Not measured alone |
 | A loop with a relay serves its peers and background results every 2 ms within an iteration. | A prototype ran on three of six restarted servers of one cluster. They opened their last range 7 s after they had joined, and the others after 11 to 12 s. One run. |
 | A permit passes to its next waiter at once, and pending records get the time slice of writes. | Not measured alone |
-| The optimizing compiler runs at nice 10. | See [below](#the-optimizing-compiler). |
+| The optimizing compiler runs at nice 10. | The last two columns of the next table, and [below](#the-optimizing-compiler) |
 | The read uses the responses to the fence, and starts before the stores open. | After a restart, the time from the fence to the read fell from 0.56 s to 0.01-0.04 s. One run each. |
 | The coordinator commits a fence at once. | Up to 20 ms, by calculation |
 | Flushes that no limit requires stay paused for as long again as the recovery took, up to 5 s. | Not measured alone |
@@ -45,7 +45,24 @@ loop's lag, which detects slow servers. The final version keeps the order of all
 
 ## Measurement
 
+`benchmark/probes/failover-steps` ran seven servers with one core each, 2,000 clients and 35,000 rows/s on a quiet machine. Commit `8e96c710` has the first four changes.
+The commits alternated three times, each as two clusters at once, in one of which `renice` did nothing. The host withheld CPU from the first run of `700daad5`, which is omitted: it was up to four times as slow, and failed 120 writes.
+No other write failed. Cells are the ranges of the runs, in seconds. Steps are those of the median owner.
 
+| | `700daad5` | `8e96c710` without `renice` | `8e96c710` |
+|---|---|---|---|
+| Pause of one: log read | 0.80-0.94 | 0.53-0.75 | 0.38-0.57 |
+| Stall of its puts | 0.86-1.09 | **1.10-1.31** | 0.84-0.95 |
+| Of its counters | 1.86-2.05 | 1.64-2.04 | 1.25-1.56 |
+| Of other ranges' puts | 0.41-0.55 | **0.54-0.91** | **0.45-0.68** |
+| Kill of two: log read | 1.10-2.09 | 0.66-1.00 | 0.56-0.67 |
+| Stall of their puts | 0.92-1.44 | 0.87-1.28 | 0.81-0.96 |
+| Of their counters | 2.23-3.04 | 1.76-2.89 | 1.27-1.87 |
+| Of other ranges' puts | 0.69-0.89 | 0.62-0.94 | 0.61-0.86 |
+| Restart: fence; log read | 0.9-1.3; 3.1-4.3 | 0.4-0.8; 2.1-2.3 | 0.4-0.5; 1.9-2.1 |
+| Longest stall | 16.6-19.1 | **17.6-25.1** | 14.2-15.9 |
+
+A faster recovery takes its CPU from the clients' requests, so without the compiler's share it lengthens their stalls. In every run, the p99 was still above 500 ms 23 s after the restart's kill.
 
 On 30 machines, one run each, with the first four changes in the second. That run also had datagrams, new health rules and harsher hosts, so it isolates nothing.
 
@@ -54,6 +71,8 @@ On 30 machines, one run each, with the first four changes in the second. That ru
 | Log read, s: median and slowest owner | 2.0, 3.7 | 1.5, 1.9 |
 | From the first eviction to the last open, s | 5.5 | 3.1 |
 | Longest stall of its puts, its counters and other ranges, s | 2.7, 7.4, 2.8 | **4.9, 7.7, 5.2** |
+
+A third run, of `b7607f00`, opened the last range 3 s after the first eviction too. Only 14 of 20 survivors received ranges there, and the stalls were 15 to 18 s.
 
 ## The optimizing compiler
 
