@@ -77,7 +77,7 @@ final class StandbyProcessTest {
           westClient.admin().promoteStandby(TABLE).lossWindowStart().orElseThrow().toEpochMilli();
       assertThatThrownBy(
               () -> {
-                eastClient.write(createEvent(0));
+                var unused = eastClient.write(createEvent(0));
                 eastClient.close(Duration.ZERO);
               })
           .isInstanceOf(FlushException.class);
