@@ -106,7 +106,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     network.joinCluster(metadata.getClusterId());
     loop = new TermLoop(processLoop, TICKS_PER_PAUSE * tickNanos);
     committer = new GroupCommitter(loop, config, activation, metadata, metrics, this);
-    assigner = new Assigner(loop, metadata, metrics);
+    assigner = new Assigner(loop, config, metadata, metrics);
     Function<Address, RpcChannel> channelFactory =
         address -> new RpcChannel(processLoop, network, address);
     clocks = new ClockMonitor(processLoop, config.coordinators(), metadata, channelFactory);

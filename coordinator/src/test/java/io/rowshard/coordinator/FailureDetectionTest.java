@@ -160,6 +160,26 @@ class FailureDetectionTest {
     assertThat(cluster.getCount("moves")).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 7})
+  void restartReturnsOpenedRangesToServersEvictedJustBeforeIt(int firstStartedIndex) {
+    ControlPlane cluster = new ControlPlane(12, 360);
+    IntStream.range(0, 3).forEach(index -> cluster.getServerProcess(index).kill());
+    cluster.runForSeconds(1);
+    assertThat(cluster.countOpenRanges().subList(3, 12)).containsOnly(40);
+    IntStream.range(3, 12).forEach(index -> cluster.getServerProcess(index).kill());
+    restartCoordinators(cluster);
+
+    for (int index = 0; index < 12; index++) {
+      cluster.startServer((firstStartedIndex + index) % 12);
+      cluster.runForSeconds(0.05);
+    }
+    cluster.runForSeconds(0.5);
+
+    assertThat(cluster.countOpenRanges()).containsOnly(30);
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
   @Test
   void restartWaitsOnlyBrieflyForServersEvictedJustBeforeIt() {
     ControlPlane cluster = new ControlPlane(12, 120);

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Closes the loop between the coordinator and servers whose delay depends on their ranges. */
 class SlowServerTest {
@@ -247,6 +248,45 @@ class SlowServerTest {
     assertThat(maxCount)
         .as("the most ranges of a survivor; the mean is 150")
         .isLessThanOrEqualTo(168);
+  }
+
+  /** On machines that are short of CPU, most servers are late for some log at any time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commonLatenessDoesNotConcentrateShedRanges(boolean reportsOwnDisk) {
+    ControlPlane cluster = new ControlPlane(20, 2000);
+    for (ModelServer late : cluster.servers.subList(2, 20)) {
+      (reportsOwnDisk ? List.of(late) : cluster.servers.subList(0, 2))
+          .forEach(reporter -> reporter.health.addLateServerIds(late.getServerId()));
+    }
+
+    runWithDelays(cluster, 10, (index, rangeCount) -> index == 0 ? 200 : 10);
+
+    assertThat(cluster.countOpenRanges()).allSatisfy(count -> assertThat(count).isLessThan(110));
+    assertThat(cluster.countOpenRanges().get(0)).isZero();
+  }
+
+  @Test
+  void shedLoadReturnsOnceItsReceiversAreSlowerThanItsOwnersWere() {
+    ControlPlane cluster = new ControlPlane(30, 3000);
+    runWithDelays(cluster, 6, (index, rangeCount) -> index < 5 ? 200 : 10);
+    runWithDelays(cluster, 5, (index, rangeCount) -> 10);
+    assertThat(cluster.countOpenRanges().subList(0, 5)).containsOnly(0);
+
+    // The load has grown to 90% of the capacity of all 30 servers.
+    runWithDelays(cluster, 20, (index, rangeCount) -> rangeCount > 111 ? 500 : 10);
+
+    assertThat(cluster.countOpenRanges()).allSatisfy(count -> assertThat(count).isBetween(90, 111));
+    assertThat(cluster.getCount("evictions")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.75, 100", "3, 70", "4, 25"})
+  void shortDelayLeavesAServerPartOfItsRanges(double seconds, int minRangeCount) {
+    ControlPlane cluster = new ControlPlane(10, 1000);
+    runWithDelays(cluster, seconds, (index, rangeCount) -> index == 0 ? 300 : 10);
+    runWithDelays(cluster, 5, (index, rangeCount) -> 10);
+    assertThat(cluster.countOpenRanges().get(0)).isGreaterThanOrEqualTo(minRangeCount);
   }
 
   @Test

@@ -12,10 +12,15 @@ package io.rowshard.coordinator.health;
  * @param isShedding whether {@code share} has fallen since {@code delayScore} was last 0
  * @param severeTimeouts for how much longer the delay has been severe than merely high, since it
  *     was last normal
+ * @param avoidedDelayMillis the delay at which {@code share} last fell
  */
-public record Capacity(double share, double delayScore, boolean isShedding, double severeTimeouts) {
-  static final Capacity FULL = new Capacity(1, 0, false, 0);
-  static final Capacity NONE = new Capacity(0, 1, true, 0);
+public record Capacity(
+    double share,
+    double delayScore,
+    boolean isShedding,
+    double severeTimeouts,
+    int avoidedDelayMillis) {
+  static final Capacity FULL = new Capacity(1, 0, false, 0, 0);
 
   private static final double SLOW_SCORE = 0.5;
 
@@ -25,12 +30,18 @@ public record Capacity(double share, double delayScore, boolean isShedding, doub
   /** The lost share grows by this multiple of itself in a slow timeout. */
   private static final double LOSS_GROWTH_RATE = 1.7;
 
+  /** Returns the capacity of a server that is evicted for {@code delayMillis}. */
+  static Capacity createEmpty(int delayMillis) {
+    return new Capacity(0, 1, true, 0, delayMillis);
+  }
+
   /**
    * Accounts for {@code elapsedTimeouts} with a high delay. Its height does not tell how much load
    * is too much, because any overload fills the queues. So the loss grows exponentially, and
    * overshoots by a part of what it must lose.
    */
-  Capacity addHighDelay(double elapsedTimeouts, boolean mayShed, boolean isSevere) {
+  Capacity addHighDelay(
+      double elapsedTimeouts, int delayMillis, boolean mayShed, boolean isSevere) {
     double score = delayScore + elapsedTimeouts;
     boolean isFalling = mayShed && score > 1;
     double lostShare = Math.max(MIN_LOST_SHARE, (1 - share) * (1 + LOSS_GROWTH_RATE * (score - 1)));
@@ -38,18 +49,24 @@ public record Capacity(double share, double delayScore, boolean isShedding, doub
         isFalling ? Math.max(0, 1 - lostShare) : share,
         Math.min(1, score),
         isShedding || isFalling,
-        Math.max(0, severeTimeouts + (isSevere ? elapsedTimeouts : -elapsedTimeouts)));
+        Math.max(0, severeTimeouts + (isSevere ? elapsedTimeouts : -elapsedTimeouts)),
+        isFalling && share > 0 ? delayMillis : avoidedDelayMillis);
   }
 
   /** The score falls at half the rate, so a server that is slow half the time is found too. */
   Capacity addNormalDelay(double elapsedTimeouts) {
     double score = Math.max(0, delayScore - elapsedTimeouts / 2);
-    return new Capacity(share, score, isShedding && score > 0, 0);
+    return new Capacity(share, score, isShedding && score > 0, 0, avoidedDelayMillis);
   }
 
   /** Regains {@code fraction} of the lost share. */
   Capacity regainShare(double fraction) {
-    return new Capacity(1 - (1 - share) * (1 - fraction), delayScore, isShedding, severeTimeouts);
+    return new Capacity(
+        1 - (1 - share) * (1 - fraction),
+        delayScore,
+        isShedding,
+        severeTimeouts,
+        avoidedDelayMillis);
   }
 
   /** Returns whether the delay has recently been high, so that the server gets no more load. */

@@ -6,6 +6,7 @@ import java.util.List;
  * The delays above which the cause is one server's own. They are multiples of the upper quartile,
  * so that a delay which many servers share moves no range.
  *
+ * @param usualMillis the upper quartile
  * @param highMillis above this, a server is slow
  * @param severeMillis above this, a server is far slower than the others
  * @param recoveryMillis up to this, a recovery or a planned move may only be waiting for the common
@@ -15,6 +16,7 @@ import java.util.List;
  *     other too. The balancer moves those that can help.
  */
 record DelayLimits(
+    double usualMillis,
     long highMillis,
     long severeMillis,
     long recoveryMillis,
@@ -43,6 +45,7 @@ record DelayLimits(
                 .filter(server -> meanRate == 0 || server.rowsPerSecond() > 0)
                 .mapToDouble(Observation::delayMillis));
     return new DelayLimits(
+        quartileMillis,
         (long) Math.max(MIN_HIGH_MILLIS, HIGH_TO_QUARTILE_RATIO * quartileMillis),
         (long) Math.max(MIN_SEVERE_MILLIS, SEVERE_TO_QUARTILE_RATIO * quartileMillis),
         (long) (RECOVERY_TO_QUARTILE_RATIO * quartileMillis),

@@ -99,7 +99,7 @@ final class FaultBudget {
             (double) (computeMaxFaultCount(totalCount) - (totalCount - survivorCount)));
   }
 
-  private static long computeMaxFaultCount(long count) {
+  static long computeMaxFaultCount(long count) {
     return Math.max(2, (count + 3) / 4);
   }
 

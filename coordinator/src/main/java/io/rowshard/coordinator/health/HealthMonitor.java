@@ -15,7 +15,6 @@ import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.EventLoop;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -128,10 +127,7 @@ public final class HealthMonitor {
   }
 
   private void publishHealth(List<Server> servers) {
-    Int2IntOpenHashMap lateCounts = new Int2IntOpenHashMap();
-    for (Server reporter : servers) {
-      reporter.contact.heartbeat.getLateServerIdsList().forEach(id -> lateCounts.addTo(id, 1));
-    }
+    Lateness.updateServers(servers);
     for (Server server : servers) {
       ServerHealth health = state.getHealth(server.id);
       if (health.condition() == ServerHealth.Condition.IN_OUTAGE
@@ -141,7 +137,6 @@ public final class HealthMonitor {
       logCapacity(server, health.capacity());
       server.health = health;
       server.isWarm |= health.capacity().isShedding();
-      server.lateReportCount = lateCounts.get(server.id);
       publishFailure(server);
     }
     slowServerIds = chooseSlowServerIds(servers);

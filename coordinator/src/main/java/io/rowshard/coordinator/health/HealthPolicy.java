@@ -47,17 +47,22 @@ final class HealthPolicy {
    */
   private static final int REGAIN_QUARANTINES = 6;
 
+  /** The usual delay is averaged over this many slow timeouts, which exceed a failover's stall. */
+  private static final int USUAL_DELAY_TIMEOUTS = 5;
+
   /**
    * Everything that one evaluation passes to the next.
    *
    * @param graceEndNanos the time until which servers {@link Condition#IN_OUTAGE} keep their ranges
+   * @param usualDelayMillis a moving average of {@link DelayLimits#usualMillis}
    */
   record State(
       long timeNanos,
       long graceEndNanos,
+      double usualDelayMillis,
       List<Eviction> recentEvictions,
       Map<Integer, ServerHealth> servers) {
-    static final State INITIAL = new State(0, 0, List.of(), Map.of());
+    static final State INITIAL = new State(0, 0, 0, List.of(), Map.of());
 
     ServerHealth getHealth(int serverId) {
       return servers.getOrDefault(serverId, ServerHealth.INITIAL);
@@ -76,6 +81,7 @@ final class HealthPolicy {
   private final List<Eviction> recentEvictions;
   private final List<Eviction> evictions = new ArrayList<>();
   private final DelayLimits delayLimits;
+  private final double usualDelayMillis;
   private final FaultBudget budget;
   private long graceEndNanos;
 
@@ -98,6 +104,10 @@ final class HealthPolicy {
     recentEvictions = new ArrayList<>(previous.recentEvictions());
     recentEvictions.removeIf(eviction -> eviction.timeNanos() < horizonNanos);
     delayLimits = DelayLimits.computeLimits(observations);
+    double elapsedTimeouts = (double) (nowNanos - previous.timeNanos()) / config.slowTimeoutNanos();
+    double weight = Math.min(1, elapsedTimeouts / USUAL_DELAY_TIMEOUTS);
+    usualDelayMillis =
+        (1 - weight) * previous.usualDelayMillis() + weight * delayLimits.usualMillis();
     budget =
         new FaultBudget(members, downCount, recentEvictions, nowNanos - config.startupGraceNanos());
   }
@@ -129,7 +139,12 @@ final class HealthPolicy {
     Map<Integer, ServerHealth> servers = new HashMap<>(previous.servers());
     policy.members.forEach(member -> servers.put(member.observed.serverId(), member.health));
     return new Decision(
-        new State(nowNanos, policy.graceEndNanos, policy.recentEvictions, servers),
+        new State(
+            nowNanos,
+            policy.graceEndNanos,
+            policy.usualDelayMillis,
+            policy.recentEvictions,
+            servers),
         policy.evictions);
   }
 
@@ -199,11 +214,15 @@ final class HealthPolicy {
     if (member.observed.liveness().isAtLeast(Liveness.UNREACHABLE) || isSingleStall(member)) {
       next =
           previous.addHighDelay(
-              /* elapsedTimeouts= */ 0, /* mayShed= */ false, /* isSevere= */ false);
+              /* elapsedTimeouts= */ 0,
+              /* delayMillis= */ 0,
+              /* mayShed= */ false,
+              /* isSevere= */ false);
     } else if (delayLimits.isDelayHigh(member.observed)) {
       next =
           previous.addHighDelay(
               elapsedTimeouts / getTimeoutFactor(member),
+              member.observed.delayMillis(),
               mayShed && !member.observed.leaving(),
               member.observed.lastDelayMillis() > delayLimits.severeMillis());
     } else {
@@ -219,6 +238,9 @@ final class HealthPolicy {
     member.health = member.health.withCapacity(next);
     if (previous.isShedding() && !next.isShedding()) {
       quarantineServer(member, /* isCrash= */ false);
+    }
+    if (!next.isSlow() && usualDelayMillis > next.avoidedDelayMillis()) {
+      restoreCapacity(member); // Its ranges wait for longer on their new owners.
     }
   }
 
@@ -415,7 +437,8 @@ final class HealthPolicy {
     }
     if (cause.severity == Severity.SLOW) {
       // Its quarantine starts when its delay is normal again.
-      member.health = member.health.withCapacity(Capacity.NONE);
+      member.health =
+          member.health.withCapacity(Capacity.createEmpty(member.observed.delayMillis()));
     } else {
       quarantineServer(member, cause == Cause.CRASH);
     }

@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.metadata;
 
+import io.rowshard.coordinator.health.Lateness;
 import io.rowshard.coordinator.health.Liveness;
 import io.rowshard.coordinator.health.RecoveryLoad;
 import io.rowshard.coordinator.health.ServerContact;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class Server {
   /** Every file has a replica on this many machines. */
   public static final int MIN_MACHINE_COUNT = Limits.REPLICA_COUNT;
-
-  private static final int MIN_LATE_REPORT_COUNT = 2;
 
   public final int id;
   public ServerInfo info;
@@ -41,8 +40,8 @@ public final class Server {
 
   public final RecoveryLoad recoveryLoad = new RecoveryLoad();
 
-  /** The servers that last reported this one's replicas as late. */
-  public int lateReportCount;
+  /** The latest verdict on the reports of its replicas' lateness. */
+  public Lateness lateness = Lateness.NONE;
 
   /** The open ranges whose runs the server has recently failed to read. */
   public int unreadableRangeCount;
@@ -94,7 +93,7 @@ public final class Server {
 
   /** Returns whether the server finds its own disk late, which every commit of a move waits for. */
   public boolean isDiskLate() {
-    return contact.getHeartbeat().getLateServerIdsList().contains(id);
+    return lateness.isReportedByItself();
   }
 
   /** Returns whether the server has an open log and sends heartbeats. */
@@ -112,7 +111,7 @@ public final class Server {
    * no range, because every writer, the server included, already avoids them.
    */
   public boolean isReportedSlow() {
-    return log != null && (health.capacity().isSlow() || lateReportCount >= MIN_LATE_REPORT_COUNT);
+    return log != null && (health.capacity().isSlow() || lateness.isConfirmed());
   }
 
   /** Returns whether the server has its whole capacity, and nobody finds it or its disk late. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.CoordinatorMetrics;
 import io.rowshard.coordinator.health.Quartiles;
 import io.rowshard.coordinator.metadata.Log;
@@ -23,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,9 +33,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses owners, and carries out assignments, moves and merges. */
@@ -57,12 +61,15 @@ public final class Assigner {
       Comparator.comparingInt(Server::getPlannedRangeCount).thenComparingInt(server -> server.id);
 
   private final EventLoop loop;
+  private final CoordinatorConfig config;
   private final Metadata metadata;
   private final CoordinatorMetrics metrics;
   private final Set<Range> movingRanges = new LinkedHashSet<>();
 
-  public Assigner(EventLoop loop, Metadata metadata, CoordinatorMetrics metrics) {
+  public Assigner(
+      EventLoop loop, CoordinatorConfig config, Metadata metadata, CoordinatorMetrics metrics) {
     this.loop = loop;
+    this.config = config;
     this.metadata = metadata;
     this.metrics = metrics;
   }
@@ -112,32 +119,77 @@ public final class Assigner {
   /**
    * Closes a server's log, if it has one, and opens another that takes over its ranges. Those that
    * it never opened go back to their last owner if that has returned, so that both share the
-   * recovery.
+   * recovery. Any further excess goes to the servers with the fewest ranges, because a new process
+   * cannot catch up on a backlog at twice the mean load.
    */
   public void replaceLog(Server server, long registrationToken) {
+    replaceLog(server, registrationToken, /* sharesExcess= */ true);
+  }
+
+  private void replaceLog(Server server, long registrationToken, boolean sharesExcess) {
     List<Range> ranges = List.copyOf(server.getRanges());
+    int meanCount = computeMeanRangeCount(each -> each.log != null);
     if (server.log != null) {
       metadata.closeLog(server.log);
     }
     metadata.openLog(server, registrationToken);
+    Queue<Range> remainingRanges = new ArrayDeque<>();
     for (Range range : ranges) {
       RangeRecord record = range.decodeRecord();
       Server owner = findLastOwner(record);
-      if (owner == null
-          || !isHealthy(owner)
-          || !owner.contact.isEstablished()
-          || owner.getPlannedRangeCount() >= ranges.size()) {
-        owner = server;
+      if (owner != null
+          && canTakeOver(owner, server)
+          && owner.getPlannedRangeCount() < ranges.size()) {
+        assignRecovery(range, record, owner);
+      } else {
+        remainingRanges.add(range);
       }
-      assignRecovery(range, record, owner);
     }
+    if (sharesExcess && isExcessive(remainingRanges.size(), meanCount)) {
+      // Each target must read the closed log, so they are filled one after another.
+      for (Server target : listServers(each -> canTakeOver(each, server))) {
+        while (remainingRanges.size() > meanCount && target.getPlannedRangeCount() < meanCount) {
+          Range range = remainingRanges.remove();
+          assignRecovery(range, range.decodeRecord(), target);
+        }
+      }
+    }
+    remainingRanges.forEach(range -> assignRecovery(range, range.decodeRecord(), server));
   }
 
-  /** Returns the evicted servers whose ranges {@code server} has received, but not opened yet. */
+  private boolean canTakeOver(Server target, Server source) {
+    return target != source && isHealthy(target) && target.contact.isEstablished();
+  }
+
+  /** Returns the mean, rounded up, over the active servers that match {@code filter}. */
+  private int computeMeanRangeCount(Predicate<Server> filter) {
+    return (int)
+        Math.ceil(
+            metadata.getServers().stream()
+                .filter(server -> !server.isLeaving() && filter.test(server))
+                .mapToInt(Server::getPlannedRangeCount)
+                .average()
+                .orElse(0));
+  }
+
+  /** Returns whether the balancer would take ranges from a server with {@code rangeCount}. */
+  private boolean isExcessive(int rangeCount, int meanCount) {
+    double tolerance = CostModel.Resource.RANGE_COUNT.getTolerance(/* hasStarted= */ false);
+    return rangeCount > meanCount + Math.max(1, tolerance * meanCount)
+        && config.applySettings(metadata.getSettings()).balancingEnabled();
+  }
+
+  /**
+   * Returns the evicted servers that would take ranges from {@code server} if it registered later.
+   */
   public Set<Server> findEvictedOwners(Server server) {
-    return server.getRanges().stream()
-        .filter(range -> !range.isOpen())
-        .map(range -> findLastOwner(range.decodeRecord()))
+    Stream<Server> owners =
+        isExcessive(server.getRanges().size(), computeMeanRangeCount(each -> true))
+            ? metadata.getServers().stream().filter(each -> !each.isLeaving())
+            : server.getRanges().stream()
+                .filter(range -> !range.isOpen())
+                .map(range -> findLastOwner(range.decodeRecord()));
+    return owners
         .filter(owner -> owner != null && owner.log == null)
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
@@ -150,7 +202,7 @@ public final class Assigner {
 
   /** Closes a server's log. Its ranges wait in a log without a writer, until it registers. */
   public void restartLog(Server server) {
-    replaceLog(server, loop.getRandom().nextLong());
+    replaceLog(server, loop.getRandom().nextLong(), /* sharesExcess= */ false);
   }
 
   /** Closes the logs of {@code servers} and spreads their ranges. Another log must be open. */
