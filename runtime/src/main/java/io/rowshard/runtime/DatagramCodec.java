@@ -7,6 +7,8 @@ import io.netty.buffer.ByteBufAllocator;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -18,11 +20,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With a key, a message is sealed with AES-GCM. Its nonce is {@code isFromServer:u32
  * sequence:u64}, which never repeats, because a frame is sent as a datagram at most once.
+ *
+ * <p>Without a key, a CRC32C of the nonce and the message follows the message. Unlike TCP's, UDP's
+ * checksum is optional over IPv4, and nothing else tells a returned request from its response.
  */
 final class DatagramCodec {
   static final int KEY_BYTES = 16;
   static final int TAG_BYTES = 16;
   private static final int NONCE_BYTES = 12;
+  private static final int CHECKSUM_BYTES = Integer.BYTES;
 
   private final long connectionId;
   private final boolean isServer;
@@ -48,7 +54,7 @@ final class DatagramCodec {
       ByteBufAllocator allocator,
       DatagramEndpoint endpoint,
       InetSocketAddress target) {
-    byte[] sealed = requireNonNull(applyCipher(Cipher.ENCRYPT_MODE, isServer, sequence, message));
+    byte[] sealed = sealMessage(sequence, message);
     int fragmentCount =
         new DatagramHeader(connectionId, sequence, sealed.length, 0).getFragmentCount();
     ByteBuf burst = allocator.ioBuffer(fragmentCount * DatagramHeader.HEADER_BYTES + sealed.length);
@@ -59,20 +65,44 @@ final class DatagramCodec {
     endpoint.sendBurst(burst, target);
   }
 
-  /** Returns the peer's message, or null if {@code sealed} is too short or not authentic. */
-  byte @Nullable [] openMessage(long sequence, byte[] sealed) {
-    return sealed.length < FrameSequencer.TRAILER_BYTES + (key == null ? 0 : TAG_BYTES)
-        ? null
-        : applyCipher(Cipher.DECRYPT_MODE, !isServer, sequence, sealed);
+  private byte[] sealMessage(long sequence, byte[] message) {
+    byte[] nonce = createNonce(isServer, sequence);
+    return key != null
+        ? requireNonNull(applyCipher(Cipher.ENCRYPT_MODE, nonce, message))
+        : ByteBuffer.allocate(message.length + CHECKSUM_BYTES)
+            .put(message)
+            .putInt(computeChecksum(nonce, message))
+            .array();
   }
 
-  private byte @Nullable [] applyCipher(
-      int mode, boolean isFromServer, long sequence, byte[] input) {
-    if (key == null) {
-      return input;
+  /** Returns the peer's message, or null if {@code sealed} is too short or fails verification. */
+  byte @Nullable [] openMessage(long sequence, byte[] sealed) {
+    int messageBytes = sealed.length - (key == null ? CHECKSUM_BYTES : TAG_BYTES);
+    if (messageBytes < FrameSequencer.TRAILER_BYTES) {
+      return null;
     }
-    byte[] nonce =
-        ByteBuffer.allocate(NONCE_BYTES).putInt(isFromServer ? 1 : 0).putLong(sequence).array();
+    byte[] nonce = createNonce(!isServer, sequence);
+    if (key != null) {
+      return applyCipher(Cipher.DECRYPT_MODE, nonce, sealed);
+    }
+    byte[] message = Arrays.copyOf(sealed, messageBytes);
+    return ByteBuffer.wrap(sealed).getInt(messageBytes) == computeChecksum(nonce, message)
+        ? message
+        : null;
+  }
+
+  private static byte[] createNonce(boolean isFromServer, long sequence) {
+    return ByteBuffer.allocate(NONCE_BYTES).putInt(isFromServer ? 1 : 0).putLong(sequence).array();
+  }
+
+  private static int computeChecksum(byte[] nonce, byte[] message) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(nonce);
+    checksum.update(message);
+    return (int) checksum.getValue();
+  }
+
+  private byte @Nullable [] applyCipher(int mode, byte[] nonce, byte[] input) {
     try {
       if (cipher == null) {
         cipher = Cipher.getInstance("AES/GCM/NoPadding");
@@ -82,7 +112,7 @@ final class DatagramCodec {
     } catch (AEADBadTagException e) {
       return null;
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("AES-GCM failed for sequence=" + sequence, e);
+      throw new IllegalStateException("AES-GCM failed for connectionId=" + connectionId, e);
     }
   }
 }

@@ -42,7 +42,7 @@ final class DatagramFuzzTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, DatagramCodec.KEY_BYTES})
-  void damagedDatagramsThrowNothingAndNeverPassAuthentication(int keyBytes) {
+  void damagedDatagramsThrowNothingAndYieldNoOtherMessage(int keyBytes) {
     byte[] key = createBytes(keyBytes);
     DatagramCodec client = new DatagramCodec(CONNECTION_ID, key, /* isServer= */ false);
     DatagramCodec server = new DatagramCodec(CONNECTION_ID, key, /* isServer= */ true);
@@ -53,8 +53,7 @@ final class DatagramFuzzTest {
       datagrams.add(index, damageDatagram(datagrams.get(index)));
 
       for (byte[] decoded : decodeMessages(server, datagrams)) {
-        assertThat(decoded.length).isGreaterThanOrEqualTo(FrameSequencer.TRAILER_BYTES);
-        assertThat(keyBytes == 0 || Arrays.equals(decoded, message)).isTrue();
+        assertThat(decoded).isEqualTo(message);
       }
     }
   }
@@ -76,6 +75,19 @@ final class DatagramFuzzTest {
             new DatagramCodec(CONNECTION_ID, createBytes(key.length), /* isServer= */ true)
                 .openMessage(5, sealed))
         .isNull();
+    assertThat(server.openMessage(5, sealed)).isEqualTo(message);
+  }
+
+  @Test
+  void messageWithoutKeyIsValidOnlyForItsDirectionAndSequence() {
+    DatagramCodec client = new DatagramCodec(CONNECTION_ID, new byte[0], /* isServer= */ false);
+    DatagramCodec server = new DatagramCodec(CONNECTION_ID, new byte[0], /* isServer= */ true);
+    byte[] message = createBytes(100);
+    byte[] datagram = encodeMessage(client, 5, message).get(0);
+    byte[] sealed = Arrays.copyOfRange(datagram, DatagramHeader.HEADER_BYTES, datagram.length);
+
+    assertThat(client.openMessage(5, sealed)).isNull();
+    assertThat(server.openMessage(6, sealed)).isNull();
     assertThat(server.openMessage(5, sealed)).isEqualTo(message);
   }
 
