@@ -25,7 +25,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.Socket;
-import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
@@ -73,9 +72,8 @@ final class Transport {
         : new NioServerSocketChannel();
   }
 
-  /** Datagrams need epoll, and buffers whose addresses are known. */
   static boolean supportsDatagrams() {
-    return Epoll.isAvailable() && PlatformDependent.hasUnsafe();
+    return Epoll.isAvailable();
   }
 
   static EpollDatagramChannel createDatagramSocket(InetAddress host) {
@@ -85,13 +83,16 @@ final class Transport {
   /** Consumes {@code bytes}, which are lost if the socket is closed or full. */
   static void sendPacket(Socket socket, ByteBuf bytes, InetSocketAddress target)
       throws IOException {
-    if (socket.isOpen()) {
+    if (socket.isOpen() && bytes.hasMemoryAddress()) {
       socket.sendToAddress(
           bytes.memoryAddress(),
           bytes.readerIndex(),
           bytes.writerIndex(),
           target.getAddress(),
           target.getPort());
+    } else if (socket.isOpen()) {
+      socket.sendTo(
+          bytes.nioBuffer(), 0, bytes.readableBytes(), target.getAddress(), target.getPort());
     }
     bytes.skipBytes(bytes.readableBytes());
   }

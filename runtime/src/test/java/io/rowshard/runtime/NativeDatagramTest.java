@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -34,7 +35,7 @@ final class NativeDatagramTest {
 
   @BeforeEach
   void choosePort() throws IOException {
-    assumeTrue(Transport.supportsDatagrams());
+    assumeTrue(Epoll.isAvailable());
     try (ServerSocket probe = new ServerSocket(0, 1, LOOPBACK)) {
       address = new Address(LOOPBACK.getHostAddress(), probe.getLocalPort());
     }
