@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.collect.ObjectArrays;
 import io.rowshard.cli.LocalCluster;
 import io.rowshard.cli.LocalNode;
+import io.rowshard.client.Quota;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowshardClient;
 import java.io.IOException;
@@ -161,6 +162,33 @@ final class ConnectIT {
     assertThat(load.getEventCount()).isEqualTo(300_000);
     assertThat(countLogLines("UNKNOWN: ")).isPositive();
     waitForTasks(0);
+  }
+
+  @Test
+  void billsExactlyUnderAQuota() throws Exception {
+    String topic = "throttled";
+    int eventCount = 10_000;
+    createTopicAndTable(topic, 1);
+    client.admin().setQuota(topic, Quota.ofRowsPerSecond(1_000));
+    long nowMillis = System.currentTimeMillis();
+    for (int id = 0; id < eventCount; id++) {
+      String event = "{\"id\":%d,\"time\":%d,\"cents\":1}".formatted(id, nowMillis);
+      String account = id % 2 == 0 ? "hot" : BillingLoad.formatKey(id % 1_000);
+      var unused = producer.send(new ProducerRecord<>(topic, account, event));
+    }
+    producer.flush();
+    long startNanos = System.nanoTime();
+    createBillingConnector(topic);
+
+    waitUntil("all offsets are committed", () -> connect.sumCommittedOffsets(topic) == eventCount);
+
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+    System.out.printf("event_count=%d took %d ms under the quota%n", eventCount, elapsed.toMillis());
+    assertThat(elapsed).isGreaterThan(Duration.ofSeconds(8));
+    assertThat(getRow(topic, "hot").getLong("cents")).isEqualTo(eventCount / 2);
+    for (int index = 1; index < 1_000; index += 2) {
+      assertThat(getRow(topic, BillingLoad.formatKey(index)).getLong("cents")).isEqualTo(10);
+    }
   }
 
   @Test
