@@ -84,3 +84,5 @@ Shares are of a server's profile in its second minute, without TLS.
 - The first fault test never let a datagram overtake the stream, because both had the same link delay. The injected bug `EARLY_DATAGRAM_DELIVERED` survived until the stream lost packets too.
 - Injected bugs in the transport had no effect at first: the rewriting class loader shared the `runtime` package.
 - The guess that datagrams would meet the client's target was wrong. Its system calls are a fifth of its CPU on either protocol.
+- Without TLS, a message relied on UDP's checksum, which IPv4 makes optional, and had no direction. A proxy that flipped a bit in 2% of the datagrams and returned another 2% to their sender caused 582 wrong answers in 25 s. With a CRC32C of the nonce and the message, it caused none. The CRC's cost was not measured.
+- Clients on JDK 25 silently stayed on TCP, because the code required `Unsafe` where it needed only a direct buffer. The launcher's options hid that from every benchmark.

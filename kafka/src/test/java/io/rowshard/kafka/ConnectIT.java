@@ -183,7 +183,8 @@ final class ConnectIT {
     waitUntil("all offsets are committed", () -> connect.sumCommittedOffsets(topic) == eventCount);
 
     Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-    System.out.printf("event_count=%d took %d ms under the quota%n", eventCount, elapsed.toMillis());
+    System.out.printf(
+        "event_count=%d took %d ms under the quota%n", eventCount, elapsed.toMillis());
     assertThat(elapsed).isGreaterThan(Duration.ofSeconds(8));
     assertThat(getRow(topic, "hot").getLong("cents")).isEqualTo(eventCount / 2);
     for (int index = 1; index < 1_000; index += 2) {

@@ -83,7 +83,7 @@ final class NativeClientEndpoint implements DatagramEndpoint, EpollIoHandle {
     try {
       for (int i = 0; i < MAX_READS_PER_EVENT && socket.isOpen(); i++) {
         ByteBuf input = ioLoop.getSocketBuffers().getInputBuffer();
-        int byteCount = 
+        int byteCount =
             input.hasMemoryAddress()
                 ? socket.recvAddress(input.memoryAddress(), 0, input.capacity())
                 : socket.recv(input.nioBuffer(0, input.capacity()), 0, input.capacity());
