@@ -38,10 +38,18 @@ final class ImpairedOwnerScenarioTest {
   @Test
   void rangeWithFailingReadsCountsAsUnavailableUntilItHasMoved() {
     cutOwnerOffFromHolders();
+    Node owner = scenario.getOwner();
     CompletableFuture<?> read = scenario.client.get(TABLE, createKey(0));
 
-    simulation.runFor(Duration.ofSeconds(7));
-    assertThat(countUnavailableRanges()).isOne();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(scenario.getOwner()).isSameAs(owner);
+    for (int count = countUnavailableRanges();
+        owner.equals(scenario.getOwner());
+        count = countUnavailableRanges()) {
+      assertThat(count).as("the unavailable ranges before the move").isOne();
+      assertThat(read).isNotDone();
+      simulation.runFor(Duration.ofMillis(100));
+    }
 
     steps.assertAllSucceed(List.of(read));
     assertThat(countUnavailableRanges()).isZero();

@@ -94,6 +94,8 @@ final class TableFairnessScenarioTest {
         .as("the offered rate")
         .isGreaterThan(3 * Math.max(burstRate, catchUpRate));
     assertThat(burstRate).as("the burst's rate").isGreaterThan(catchUpRate / 2);
+    assertThat(writeP99).as("the other table's writes with the known issue").isLessThan(4_000);
+    assertThat(readP99).as("the other table's reads with the known issue").isLessThan(4_000);
     assertAll(
         () -> assertThat(writeP99).as("the other table's writes").isLessThan(100),
         () -> assertThat(readP99).as("the other table's reads").isLessThan(100));
