@@ -96,6 +96,7 @@ Add each new design entry or measurement to the index below.
 - [Where the time goes when one server fails](design/failover/single-server-failure.md)
 - [Measuring a slow server, and leaving it as a follower](design/failover/slow-server-signals.md)
 - [How much load a slow server keeps](design/failover/slow-servers.md)
+- [Who takes over the load](design/failover/even-spread.md)
 - [Writes before replay](design/failover/writes-before-replay.md)
 
 ### Coordinator

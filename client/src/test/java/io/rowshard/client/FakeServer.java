@@ -62,6 +62,9 @@ final class FakeServer {
 
   Duration replyDelay = Duration.ZERO;
 
+  /** Passes between the computation of a map answer and its transmission. */
+  Duration mapReplyDelay = Duration.ZERO;
+
   /** If set, answers every mutation with this refusal. {@code OVERLOADED} also refuses gets. */
   WriteOutcome refusal;
 
@@ -155,7 +158,11 @@ final class FakeServer {
                               table -> request.getTableNamesList().contains(table.getName())))
                       .build();
               sentRouteCount += response.getMap().getRoutesCount();
-              responder.respond(response);
+              if (mapReplyDelay.isZero()) {
+                responder.respond(response);
+              } else {
+                loop.schedule(mapReplyDelay.toNanos(), () -> responder.respond(response));
+              }
             }
           }
         };

@@ -11,6 +11,7 @@ import io.rowshard.protocol.proto.ServerStatus;
 import io.rowshard.simulator.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -178,6 +179,26 @@ class FailureDetectionTest {
 
     assertThat(cluster.countOpenRanges()).containsOnly(30);
     assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  @Test
+  void earlierPauseDoesNotDelayAServersEvictionWithItsRack() {
+    ControlPlane cluster =
+        new ControlPlane(12, 120, UnaryOperator.identity(), index -> "rack-" + index % 3);
+    cluster.runForSeconds(10);
+    // Each pause stays within the timeout, and lengthens it.
+    for (double seconds : new double[] {0.3, 0.6, 1.2}) {
+      cluster.getServerProcess(0).pause();
+      cluster.runForSeconds(seconds);
+      cluster.getServerProcess(0).resume();
+      cluster.runForSeconds(0.5);
+    }
+    assertThat(cluster.getCount("evictions")).isZero();
+
+    IntStream.of(0, 3, 6, 9).forEach(index -> cluster.serverMachines.get(index).cutPower());
+    cluster.runForSeconds(1.2);
+
+    assertThat(cluster.getCount("evictions")).isEqualTo(4);
   }
 
   @Test

@@ -87,10 +87,13 @@ public final class FailureDetector {
     return currentConfig;
   }
 
-  /** A pause that is common on other machines can also happen for the first time on this one. */
+  /**
+   * A pause that is common on other machines can also happen for the first time on this one. A
+   * server's own pauses do not explain a silence that it shares with its rack or machine.
+   */
   long getSilenceTimeoutNanos(Server server) {
-    return HeartbeatGaps.computeTimeoutNanos(
-        getConfig(), Math.max(usualGapNanos, server.contact.gaps.getPeakNanos()));
+    double ownGapNanos = server.health.isNearFailure() ? 0 : server.contact.gaps.getPeakNanos();
+    return HeartbeatGaps.computeTimeoutNanos(getConfig(), Math.max(usualGapNanos, ownGapNanos));
   }
 
   /** Returns whether a process may not register yet. A restart ends an exclusion. */
