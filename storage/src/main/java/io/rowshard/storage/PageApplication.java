@@ -82,7 +82,7 @@ final class PageApplication implements StandbySink.Page {
     SourceProgress.Builder progress = span.getProgress().toBuilder();
     Status status = areChangesApplied ? addState(progress) : addChanges(progress);
     if (status == Status.FINISHED && page.getComplete() && !progress.hasCopyPoint()) {
-      progress.setWatermarkMillis(Math.max(progress.getWatermarkMillis(), watermarkMillis));
+      progress.setWatermarkMillis(watermarkMillis);
     }
     if (!progress.getRestarts()) {
       progress.setLacksRows(

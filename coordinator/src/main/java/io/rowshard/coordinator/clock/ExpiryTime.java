@@ -178,7 +178,8 @@ public final class ExpiryTime {
     }
   }
 
-  static boolean isPrecise(ClusterTime time) {
+  /** Returns whether the vote of {@code time} has bounds that are within the tolerance. */
+  public static boolean isPrecise(ClusterTime time) {
     return time.getLatestMillis() != 0
         && new Interval(time.getEarliestMillis(), time.getLatestMillis()).isWithinTolerance();
   }

@@ -9,6 +9,7 @@ import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.ChangeStream;
+import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.EventLoop;
@@ -26,9 +27,12 @@ record ReplicationContext(
     PurgeService purges) {
   private static final int MAX_ADDRESS_COUNT = 8;
 
-  /** Returns a cluster time that has passed. */
+  /** Returns a cluster time that has passed. The expiry time stays ahead after a correction. */
   long getTimeMillis() {
-    return Math.max(clocks.getTime().getEarliestMillis(), metadata.getExpiryTimeMillis());
+    ClusterTime time = clocks.getTime();
+    return ExpiryTime.isPrecise(time)
+        ? time.getEarliestMillis()
+        : Math.max(time.getEarliestMillis(), metadata.getExpiryTimeMillis());
   }
 
   List<Server> listActiveServers() {

@@ -259,14 +259,10 @@ final class ReplicationLink {
   private void advanceStandby() {
     StandbyProgress.Summary summary = progress.summarize();
     if (peerReport != null) {
-      // The options are as recent as the report.
+      // The options are as recent as the report. The watermark falls if the primary's clocks do.
       long watermarkMillis = Math.min(summary.watermarkMillis(), peerReport.getTimeMillis());
-      StandbyRecord standby = table.record.getStandby();
       metadata.putStandbyRecord(
-          table,
-          standby.toBuilder()
-              .setWatermarkMillis(Math.max(standby.getWatermarkMillis(), watermarkMillis))
-              .build());
+          table, table.record.getStandby().toBuilder().setWatermarkMillis(watermarkMillis).build());
     }
     StandbyRecord stored = table.record.getStandby();
     if (summary.isComplete()
@@ -296,7 +292,11 @@ final class ReplicationLink {
   }
 
   private void advanceSwitchover(StandbyProgress.Summary summary) {
-    if (endPosition != 0 && summary.isComplete() && summary.position() >= endPosition) {
+    // The primary reports the standby's position only if that is in its own history.
+    if (endPosition != 0
+        && peerReport != null
+        && summary.isComplete()
+        && Math.min(summary.position(), peerReport.getStandby().getPosition()) >= endPosition) {
       setRole(Role.PROMOTING, getReplication().getSwitchToken());
     } else if (context.loop().getMonotonicNanos() - roleStartNanos
         > MILLISECONDS.toNanos(2 * MAX_SWITCH_LAG_MILLIS)) {

@@ -393,6 +393,54 @@ class StandbyScenarioTest {
     assertThat(readStandbyValue()).isEqualTo("lost by the primary");
   }
 
+  /** The standby's position is above the primary's end position, but in another history. */
+  @Test
+  void switchoverFromARolledBackPrimaryLosesNoWrite() {
+    createStandby();
+    Runnable rollback = primary.cluster.prepareRollback();
+    simulation.runFor(Duration.ofSeconds(60));
+    jumpClocks(primary.cluster, Duration.ofSeconds(-60)); // As in a snapshot of virtual machines.
+    rollback.run();
+    ClientCore writer = primary.addClient("writer", Scenario.DELIVERY_TIMEOUT);
+    simulation.await(writer.write(createPut("unreplicated")));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertFailure(promoteStandby(/* force= */ false), "the standby");
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(getStatus().role()).isEqualTo(Role.STANDBY);
+    assertThat(getStatus().problem().orElseThrow()).contains("rolled back");
+    simulation.await(writer.write(createPut("resumed")));
+  }
+
+  @Test
+  void lossWindowCoversWritesAfterThePrimaryClocksWereCorrected() {
+    createStandby();
+    restartPrimaryWithClockOffset(Duration.ofMinutes(10));
+    restartPrimaryWithClockOffset(Duration.ofMinutes(-10));
+    partitionSites();
+    ClientCore writer = primary.addClient("writer", Scenario.DELIVERY_TIMEOUT);
+    simulation.await(writer.write(createPut("unreplicated")));
+    long savedMillis = primary.observerProcess.getWallClockMillis();
+
+    assertThat(simulation.await(promoteStandby(/* force= */ true)).lossWindowStart().orElseThrow())
+        .isBefore(Instant.ofEpochMilli(savedMillis));
+  }
+
+  @Test
+  void lossWindowCoversWritesAfterAStepOfThePrimaryClocks() {
+    createStandby();
+    jumpClocks(primary.cluster, Duration.ofMinutes(10));
+    simulation.runFor(Duration.ofSeconds(30));
+    jumpClocks(primary.cluster, Duration.ofMinutes(-10));
+    simulation.runFor(Duration.ofSeconds(30));
+    partitionSites();
+    primary.save(createPut("unreplicated"));
+    long savedMillis = primary.observerProcess.getWallClockMillis();
+
+    assertThat(simulation.await(promoteStandby(/* force= */ true)).lossWindowStart().orElseThrow())
+        .isBefore(Instant.ofEpochMilli(savedMillis));
+  }
+
   @Test
   void lossOnTheStandbyIsCopiedAgain() {
     createStandby();
@@ -525,6 +573,17 @@ class StandbyScenarioTest {
 
   private String readStandbyValue() {
     return new String(readStandby(KEY).orElseThrow().getValue("value"), UTF_8);
+  }
+
+  private static void jumpClocks(SimulatedCluster site, Duration offset) {
+    site.getNodes().forEach(node -> node.getMachine().jumpWallClock(offset));
+  }
+
+  private void restartPrimaryWithClockOffset(Duration offset) {
+    primary.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    jumpClocks(primary.cluster, offset);
+    primary.cluster.getNodes().forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(30));
   }
 
   private void partitionSites() {
