@@ -83,7 +83,7 @@ class BackfillScanTest {
       if (random.nextInt(6) == 0) {
         fixture.reopen(1, "", "");
       }
-      fixture.simulation.runFor(Duration.ofMillis(random.nextInt(2) * random.nextInt(400)));
+      fixture.simulation.runFor(Duration.ofMillis((long) random.nextInt(2) * random.nextInt(400)));
       long startMillis = nowMillis + random.nextInt(-20, 5) * 100L + random.nextInt(3);
       var before = filterTable(fixture, startMillis);
       var actual = scanSince(fixture, startMillis, random.nextBoolean());
