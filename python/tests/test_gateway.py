@@ -18,13 +18,15 @@ import rowshard
 from rowshard.gateway.v1 import gateway_pb2 as api
 
 
-def start_write(channel: grpc.Channel, requests: Iterable[api.WriteRequest]) -> grpc.Call:
+def start_write(
+    channel: grpc.Channel, requests: Iterable[api.WriteRequest], timeout: float | None = None
+) -> grpc.Call:
     method = channel.stream_stream(
         "/rowshard.gateway.v1.Gateway/Write",
         api.WriteRequest.SerializeToString,
         api.WriteResponse.FromString,
     )
-    return method(iter(requests))
+    return method(iter(requests), timeout=timeout)
 
 
 def write_requests(gateway: Gateway, requests: Iterable[api.WriteRequest]) -> list[api.Outcome]:
@@ -141,6 +143,29 @@ def test_small_heap_withstands_large_requests_and_their_failures(
         for outcomes in pool.map(lambda stream: write_requests(small, stream), streams):
             codes = [outcome.error_code for outcome in outcomes]
             assert sorted(codes) == [""] + ["TABLE_NOT_FOUND"] * 1000
+
+
+def test_streams_that_wait_for_a_quota_leave_memory_to_other_tables(
+    cluster: Cluster, table: str
+) -> None:
+    """The requests need twice the gateway's memory, and the quota ten minutes for them."""
+    throttled_table = f"{table}-throttled"
+    cluster.run_command("table", "create", throttled_table)
+    cluster.run_command("quota", "set", throttled_table, "--rows-per-second=1")
+    request = api.WriteRequest(mutations=[create_put(throttled_table, b"row", bytes(100_000))] * 50)
+    with (
+        start_gateway(cluster, java_options="-Xmx256m") as small,
+        grpc.insecure_channel(small.address) as channel,
+        rowshard.Client(small.address) as client,
+    ):
+        calls = [start_write(channel, [request], timeout=60) for _ in range(12)]
+        outcomes = [outcome for call in calls for outcome in next(call).outcomes]
+        assert {(o.error_code, o.retryable) for o in outcomes if o.error_code} == {
+            ("BUFFER_FULL", True)
+        }
+        with client.create_writer() as writer:
+            writer.put(table, "row", {"column": "value"})
+        assert client.get(table, "row") is not None
 
 
 def test_oversized_request_names_the_limit(gateway: Gateway) -> None:

@@ -38,3 +38,8 @@ The old client ignores allowances, so the last two rows show what those gain.
 ## What remains
 
 A quota that is set or lowered while a client has a full buffer can make those rows time out. So can `tryWrite` before the first map. Clients of 0.2.0 waste bandwidth.
+
+## The gateway's memory
+
+A stream that waited for a quota held its request's memory. With 150 streams at a quota of 50 rows/s, the requests filled the budget, and a put to another table had no outcome for over 40 s.
+A stream now waits only while half of the budget is free, and otherwise gets `BUFFER_FULL` for the throttled table. Failing every blocked write at that point would also have failed bulk loads without a quota.

@@ -130,6 +130,11 @@ public final class RowshardClient implements AutoCloseable {
     return writes.tryWrite(getThreadOwner(), mutation);
   }
 
+  /** Returns whether the quota of {@code table} would now block a {@link #write} to it. */
+  public boolean isThrottled(String table) {
+    return core.isThrottled(table);
+  }
+
   /**
    * Sends all earlier writes at once, and waits until their futures are done.
    *

@@ -75,7 +75,7 @@ final class GatewayService {
                 WriteRequest.getDefaultInstance(),
                 WriteRequest.parser(),
                 (call, client) -> {
-                  WriteCall writeCall = new WriteCall(call, client.createWriter(), executor);
+                  WriteCall writeCall = new WriteCall(call, client, budget, executor);
                   writeCalls.put(call, writeCall);
                   return writeCall;
                 }),

@@ -27,6 +27,11 @@ final class MemoryBudget {
     freeBytes.release(bytes);
   }
 
+  /** Returns whether more than half of the capacity is in use. */
+  boolean isScarce() {
+    return getUsedBytes() > capacityBytes / 2;
+  }
+
   int getUsedBytes() {
     return capacityBytes - freeBytes.availablePermits();
   }

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.RowWriter;
+import io.rowshard.client.RowshardClient;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
@@ -41,7 +42,9 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
       Metadata.Key.of("rowshard-release", Metadata.ASCII_STRING_MARSHALLER);
 
   private final ServerCall<?, WriteResponse> call;
+  private final RowshardClient client;
   private final RowWriter writer;
+  private final MemoryBudget budget;
   private final Executor executor;
   private final AtomicInteger flushRequestCount = new AtomicInteger();
 
@@ -56,9 +59,15 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
   /** Set once no further mutation is accepted. The call closes after the last outcome. */
   private @Nullable Status finalStatus;
 
-  WriteCall(ServerCall<?, WriteResponse> call, RowWriter writer, Executor executor) {
+  WriteCall(
+      ServerCall<?, WriteResponse> call,
+      RowshardClient client,
+      MemoryBudget budget,
+      Executor executor) {
     this.call = call;
-    this.writer = writer;
+    this.client = client;
+    this.budget = budget;
+    writer = client.createWriter();
     this.executor = executor;
     Metadata headers = new Metadata();
     headers.put(RELEASE_HEADER, Release.VERSION);
@@ -111,7 +120,12 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
     long id = mutation.getId();
     CompletableFuture<WriteResult> future;
     try {
-      future = writer.write(Mutations.convertMutation(mutation));
+      var converted = Mutations.convertMutation(mutation);
+      // A blocked call holds its request's memory, and a quota can block it for hours.
+      future =
+          budget.isScarce() && client.isThrottled(converted.getTable())
+              ? writer.tryWrite(converted)
+              : writer.write(converted);
     } catch (IllegalArgumentException e) {
       releaser.accept(shareBytes);
       addOutcome(

@@ -155,6 +155,11 @@ public final class ClientCore {
     return tableWait == null ? whenWritable() : tableWait.thenCompose(unused -> whenWritable());
   }
 
+  /** Returns whether the pending writes of {@code table} are at the limit that its quota sets. */
+  public boolean isThrottled(String table) {
+    return pipeline.getBuffer().getTableBacklogs().describeLimit(table) != null;
+  }
+
   /** Adds to {@link ClientMetrics#getBlockedTimeNanos}. */
   public void recordBlockedTime(long blockedNanos) {
     context.counters().blockedTimeNanos.addAndGet(blockedNanos);
