@@ -41,13 +41,39 @@ Even means that no server exceeds 1.3 times the mean from then on. No write fail
 
 **With new processes and 4,000 clients the target of 15 s was missed in four of five runs, and writes waited longer than before.** The first three shared the machine with simulation tests of this change.
 Almost nothing was saved for about 3 s after the split, while seven interpreted servers accepted 28,000 connections. The table with 64 ranges shows that cost without any split, and
-a split pays it after the first server's. The profile of those seconds was not taken. One server with many free cores can serve this rate alone, which is why the old code did well here.
+a split pays it after the first server's. One server with many free cores can serve this rate alone, which is why the old code did well here.
 
 In one of those runs the owner got no part, because the range had made it late. It now takes part as far as its capacity permits; only the final code has that.
 
 At 16 times `split-rate` on four servers, all took part after 4 s.
 
 The simulation reached a split into more than two parts in 44 of 120 random seeds. A history check on real processes had 10 such splits in 120 s with 18 faults, and passed.
+
+## Why writes waited 23 s
+
+The cause is a shortage of CPU on the one machine, and no stall in the split. A spread table makes every client connect to every server, and makes every server compile its write path at once.
+
+On 32 idle cores, the same scenario ran three times for each commit, alternately:
+
+| Code | Longest write | Servers' peak cores | Generators' peak cores |
+|---|---|---|---|
+| `ae2e0066`, with one or two halvings by then | 0.9, 1.0 and 1.2 s | 5 to 6 | 10.5 to 10.9 |
+| `4610ae06`, with 46 to 49 parts after 4 s | 2.2, 3.0 and 3.9 s | 15 to 16 | 10 to 12 |
+
+The backlog was gone after 8 to 10 s, and no write failed. The first measurements above had far fewer than the 25 cores that these seconds take.
+
+Six servers and 4,000 clients at 16,000 rows/s then shared four cores of a machine with a load average of about 100. Single runs, except for the second row:
+
+| Table | Longest write |
+|---|---|
+| One range, `ae2e0066` | 7.3 s |
+| One range that splits into 13 to 24 parts, three runs | 25 to 31 s; two runs had 47 and 48 timeouts |
+| 24 ranges from its creation, without a split | 29 s |
+
+Each generator's I/O thread, with 2,000 clients, was runnable all the time and got a fifth of a core. The servers' compilers took 1.3 to 1.5 cores, twice as much as their loops.
+Eight I/O threads in each generator did not help (31 s). In the run with socket counters, no listen queue overflowed and no SYN was repeated.
+
+So the old code did better only because it left the table on one or two servers. Workers on their own machines do not compete with the servers, but this was not measured on separate machines.
 
 ## What failed
 

@@ -181,7 +181,7 @@ final class SessionCheckpointTest {
           }
         }
         default -> {
-          sequence += 1 + random.nextInt(2) * random.nextInt(200);
+          sequence += random.nextBoolean() ? 1 : 1 + random.nextInt(200);
           long deadlineMillis = now.clusterMillis() + random.nextInt(30_000);
           live.advanceSession(id, sequence, deadlineMillis, now);
           if (random.nextInt(4) > 0) {
