@@ -159,6 +159,8 @@ final class LeaseRelayScenarioTest {
   @Test
   void relaysThatBridgeAPartitionRenewNoLeaseAfterTheDeclaration() {
     startCluster(ClusterVersion.LATEST);
+    // The first holders are the relays themselves.
+    simulation.await(scenario.startMove(listServersById().get(SERVER_COUNT - 1)));
     List<Node> holders = listHolders();
     List<Node> connected = listHoldersAndRelays();
     List<Node> others =
@@ -184,7 +186,7 @@ final class LeaseRelayScenarioTest {
             .declareReplicasLost(
                 holders.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new)));
 
-    assertThat(countRelayCalls()).isPositive();
+    assertThat(holders.containsAll(listServersById().subList(0, 3))).isFalse();
     scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
   }
 
