@@ -164,6 +164,7 @@ public final class AdminService {
     }
     try {
       if (request.hasFinishPurge()) {
+        tables.requireNoPrimary(request.getFinishPurge().getTableName());
         respond(
             responder,
             AdminResponse.newBuilder()
@@ -261,6 +262,7 @@ public final class AdminService {
         return startReplicationCommand(request.getReplicationCommand(), baseVersion);
       }
       case START_PURGE -> {
+        tables.requireNoPrimary(request.getStartPurge().getTableName());
         tables.startPurge(
             request.getStartPurge().getTableName(), baseVersion, expiryTime.getVotedMillis());
         return COMPLETE;

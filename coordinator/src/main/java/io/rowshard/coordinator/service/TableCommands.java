@@ -288,7 +288,11 @@ final class TableCommands {
     Table table = PurgeService.findPurgeableTable(metadata, name);
     if (table != null && table.getInfo().getPurgeVersion() <= baseVersion) {
       requireClusterTime(timeMillis);
-      TableInfo.Builder info = recordCutoffs(table.getInfo());
+      // A standby has the cutoffs of its primary's purge. Its own clock could expire live cells.
+      TableInfo.Builder info =
+          ReplicationRoles.isStandby(table.getInfo())
+              ? table.getInfo().toBuilder()
+              : recordCutoffs(table.getInfo());
       metadata.putTable(
           table.record.toBuilder()
               .setPurgeUnfinished(true)
@@ -296,6 +300,17 @@ final class TableCommands {
               .setPurgePrecedesExpiry(isExpiryLate(table.getInfo(), timeMillis))
               .setTable(info.setPurgeVersion(metadata.getMap().getVersion() + 1)));
       LOG.info("Started a purge of table '{}'", name);
+    }
+  }
+
+  /** Only the primary's purge covers both clusters. A table can become a standby during its own. */
+  void requireNoPrimary(String name) throws RpcException {
+    Table table = metadata.getTable(name);
+    if (table != null && ReplicationRoles.isStandby(table.getInfo())) {
+      throw new RpcException(
+          Code.INVALID_ARGUMENT,
+          ReplicationRoles.describeReadOnly(table.getInfo())
+              + "; purge the table there, which purges this standby too");
     }
   }
 

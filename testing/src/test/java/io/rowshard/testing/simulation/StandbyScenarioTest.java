@@ -442,6 +442,121 @@ class StandbyScenarioTest {
   }
 
   @Test
+  void rolledBackStandbyAppliesEachChangeOnce() {
+    createStandby();
+    primary.save(createAppend("a"));
+    awaitWatermark();
+    Runnable rollback = cluster.prepareRollback();
+    primary.save(createAppend("b").idempotencyKey(KEY));
+    awaitWatermark();
+    rollback.run();
+    primary.save(createAppend("c"));
+    awaitWatermark();
+    simulation.await(promoteStandby(/* force= */ false));
+
+    assertThat(simulation.await(client.write(createAppend("b").idempotencyKey(KEY))).isDuplicate())
+        .isTrue();
+    assertThat(readStandby(KEY).orElseThrow().getValue("list")).isEqualTo(toBytes("abc"));
+  }
+
+  @Test
+  void primaryThatIsRolledBackToBeforeItsSwitchoverIsFenced() {
+    createStandby();
+    Runnable rollback = cluster.prepareRollback();
+    simulation.await(promoteStandby(/* force= */ false));
+    simulation.await(client.write(createPut("west")));
+    simulation.await(admin.getReplications().waitUntilStandbyApplied(TABLE));
+    rollback.run();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getStatus().role()).isEqualTo(Role.FENCED);
+    simulation.await(primary.getAdmin().getReplications().promoteStandby(TABLE, /* force= */ true));
+    assertThat(primary.readText("value")).isEqualTo("west");
+  }
+
+  @Test
+  void purgeThatOverlapsASwitchoverIsIncompleteWhileTheOtherClusterHasTheData() {
+    primary.save(new Put(TABLE, OTHER_KEY).add("value", SecretSearch.createSecret(1)));
+    createStandby();
+    simulation.await(admin.createSnapshot("monday", List.of(TABLE)));
+    primary.save(new Delete(TABLE, OTHER_KEY));
+    simulation.await(primary.getAdmin().startPurge(TABLE));
+    simulation.await(promoteStandby(/* force= */ false));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.findSecrets().values()).contains(1);
+    assertFailure(primary.getAdmin().finishPurge(TABLE, progress -> {}), "purge the table there");
+    simulation.await(admin.deleteSnapshot("monday"));
+    simulation.await(admin.startPurge(TABLE));
+    simulation.await(admin.finishPurge(TABLE, progress -> {}));
+    assertThat(cluster.findSecrets().values()).isEmpty();
+    assertThat(primary.cluster.findSecrets().values()).isEmpty();
+  }
+
+  @Test
+  void purgeOfTheStandbyKeepsCellsWhoseLifetimeWasProlongedDuringAnOutage() {
+    simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofSeconds(30))));
+    createStandby();
+    partitionSites();
+    simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofHours(1))));
+    simulation.runFor(Duration.ofMinutes(2));
+    assertFailure(admin.startPurge(TABLE), "purge the table there");
+    simulation.runFor(Duration.ofSeconds(10));
+    primary.network.heal();
+    awaitWatermark();
+
+    assertThat(readStandbyValue()).isEqualTo("first");
+  }
+
+  @Test
+  void purgeExpiresNoCellByTheFastClocksOfTheStandby() {
+    simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofMinutes(5))));
+    cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    jumpClocks(cluster, Duration.ofMinutes(10));
+    cluster.getNodes().forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(30));
+    createStandby();
+    simulation.await(primary.getAdmin().startPurge(TABLE));
+    simulation.await(primary.getAdmin().finishPurge(TABLE, progress -> {}));
+    simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofHours(1))));
+    awaitWatermark();
+
+    assertThat(primary.readText("value")).isEqualTo("first");
+    assertThat(readStandbyValue()).isEqualTo("first");
+  }
+
+  @Test
+  void purgeErasesExpiredCellsOfTheStandby() {
+    simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofSeconds(20))));
+    primary.save(new Put(TABLE, OTHER_KEY).add("value", SecretSearch.createSecret(1)));
+    createStandby();
+    simulation.await(admin.flushTable(TABLE));
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(cluster.findSecrets().values()).contains(1);
+    simulation.await(primary.getAdmin().startPurge(TABLE));
+    simulation.await(primary.getAdmin().finishPurge(TABLE, progress -> {}));
+
+    assertThat(cluster.findSecrets().values()).isEmpty();
+  }
+
+  @Test
+  void fullStandbyReportsItsProblemAndCatchesUp() {
+    createStandby();
+    cluster.getServers().forEach(server -> server.getMachine().getDisk().setCapacityBytes(1000));
+    simulation.runFor(Duration.ofSeconds(5));
+    primary.save(createAppend("a"));
+    assertFailure(primary.getAdmin().getReplications().waitUntilStandbyApplied(TABLE), "exceeded");
+    assertThat(getStatus().problem()).isPresent();
+    assertFailure(promoteStandby(/* force= */ false), "the standby");
+    cluster.getServers().forEach(server -> server.getMachine().getDisk().setCapacityBytes(1L << 30));
+    simulation.runFor(Duration.ofSeconds(30));
+    primary.save(createAppend("b"));
+    awaitWatermark();
+
+    assertThat(readStandby(KEY).orElseThrow().getValue("list")).isEqualTo(toBytes("ab"));
+  }
+
+  @Test
   void lossOnTheStandbyIsCopiedAgain() {
     createStandby();
     loseRuns(cluster, admin);
