@@ -90,7 +90,7 @@ final class TablePuller {
   private List<Range> ranges = List.of();
   private boolean isClosed;
 
-  /** {@code memory} bounds the responses of all tables. */
+  /** {@code memory} bounds the responses of all tables, which get it in turn. */
   TablePuller(ServerContext context, TableInfo table, PageLogger pages, MemoryPool memory) {
     loop = context.loop();
     map = context.map();
@@ -151,9 +151,8 @@ final class TablePuller {
     List<Address> servers = new ArrayList<>(pullsByServer.keySet());
     servers.sort(comparingLong(this::getDueNanos));
     for (Address server : servers) {
-      if (getDueNanos(server) <= loop.getMonotonicNanos()
-          && memory.getUsedBytes() < memory.getLimitBytes()) {
-        new Call(server, requireNonNull(pullsByServer.get(server)), byteLimit).sendRequest();
+      if (getDueNanos(server) <= loop.getMonotonicNanos()) {
+        new Call(server, requireNonNull(pullsByServer.get(server)), byteLimit).startCall();
       }
     }
   }
@@ -204,6 +203,7 @@ final class TablePuller {
     private final Address server;
     private final List<Pull> pulls;
     private final int byteLimit;
+    private final MemoryPool.Reservation reservation;
     private final long startNanos = loop.getMonotonicNanos();
     private final Map<Range, String> newProblems = new HashMap<>();
     private boolean hasBacklog;
@@ -212,6 +212,7 @@ final class TablePuller {
     Call(Address server, List<Pull> candidates, int byteLimit) {
       this.server = server;
       this.byteLimit = byteLimit;
+      reservation = memory.reserve(tableId, byteLimit);
       List<Pull> copies =
           candidates.stream().filter(pull -> pull.getProgress().hasCopyPoint()).toList();
       Pull copy =
@@ -236,9 +237,16 @@ final class TablePuller {
               .toList();
     }
 
-    void sendRequest() {
+    void startCall() {
       dueNanosByServer.put(server, Long.MAX_VALUE);
-      memory.charge(byteLimit);
+      loop.observe(reservation.awaitGrant(), unused -> sendRequest());
+    }
+
+    private void sendRequest() {
+      if (!isCurrent()) {
+        finish();
+        return;
+      }
       loop.observe(
           getChannel(server)
               .callWhileResponsive(
@@ -341,7 +349,7 @@ final class TablePuller {
     }
 
     private void finish() {
-      memory.release(byteLimit);
+      reservation.release();
       pulls.forEach(
           pull ->
               getProblems(pull.range)

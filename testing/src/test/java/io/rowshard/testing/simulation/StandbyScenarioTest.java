@@ -539,6 +539,20 @@ class StandbyScenarioTest {
     assertThat(cluster.findSecrets().values()).isEmpty();
   }
 
+  /** The tables share each server's memory for responses. */
+  @Test
+  void everyOneOfManyTablesAdvances() {
+    List<String> tables = IntStream.range(0, 60).mapToObj(index -> "table-" + index).toList();
+    for (String table : tables) {
+      simulation.await(primary.getAdmin().createTable(table, List.of(), TableOptions.DEFAULT));
+      simulation.await(admin.getReplications().createReplication(table, getAddress(primary.cluster)));
+    }
+    tables.forEach(table -> simulation.await(primary.client.write(new Put(table, KEY).add("value", KEY))));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(tables).allMatch(table -> simulation.await(client.get(table, KEY)).isPresent());
+  }
+
   @Test
   void fullStandbyReportsItsProblemAndCatchesUp() {
     createStandby();
