@@ -42,9 +42,19 @@ A stream with one reader cost 11 to 18% [by itself](change-streams.md#measuremen
 - The first failing seed was the checker's: it took a row's least expected state after the read, and so from a later read.
 - From reading the code: a standby that was created after the primary had accepted a loss lacked its bound on lost idempotency keys, so a replay after a promotion could have counted twice.
 
+## An independent test
+
+On real processes, 250,000 keyed increments and appends stayed exact through ten switchovers with kills, and two losses of the primary. All 2,068 lost writes were inside the printed window. Scenarios found these:
+
+- A switchover compared only positions. A standby that had followed a rolled-back primary was "beyond" the end position, and was promoted without the primary's new writes. The primary now confirms the position's term, for one more round of reports.
+- Watermarks never fell, so after a correction of the primary's clocks the loss window began in the future.
+- A purge of the standby recorded cutoffs by its own clock and options, which removed cells that were live on the primary. A purge also reported success if its table had become a standby meanwhile.
+- Tables took the memory for responses in the order of their IDs at each tick, so later tables never advanced: the ninth in a simulation, and 6 of 20 on real processes. They now queue for it.
+- `switchover` against the primary's own cluster printed "no write was lost".
+
 ## What remains
 
-- **Checks:** 5,000 seeds of `--standby` (400 have passed since the last fix), an independent test of the runbook, TLS, and a link of 80 ms on real processes. The simulation omits the faults in `StandbySimulation.EXCLUDED_FAULTS`, above all wrong clocks, and its table has no time to live.
+- **Checks:** 5,000 seeds of `--standby` (400 have passed since the last fix), an HBase table, and a link of 80 ms on real processes. The simulation omits the faults in `StandbySimulation.EXCLUDED_FAULTS`, above all wrong clocks, and its table has no time to live.
 - **Scale:** nothing has run above seven servers. Each server of the standby holds the primary's routes as objects (`SourceRoutes`), and `StandbyProgress.summarize` visits all ranges at each tick of the coordinator, for the gauges. Run `FleetLoad` with a standby.
 - **Memory:** `StateScan` reserves nothing for a large cell or for its runs' read buffers.
 - **`replication verify`:** `StateScan` can produce a digest of a page at a position, and the standby can compare it where `PageApplication` would apply it. Both sides must use the same cutoffs.

@@ -100,7 +100,12 @@ public final class ReplicationCommands {
       @Mixin AdminOptions options) {
     ReplicationStatus status =
         options.runChange(
-            admin -> isForced ? admin.promoteStandby(table) : admin.switchOverToStandby(table));
+            admin -> {
+              admin
+                  .getReplicationStatus(table)
+                  .ifPresent(old -> checkPromotable(table, old, isForced));
+              return isForced ? admin.promoteStandby(table) : admin.switchOverToStandby(table);
+            });
     options.output.printResult(
         "table %s is the primary in generation %d\n%s"
             .formatted(
@@ -126,6 +131,17 @@ public final class ReplicationCommands {
     options.apply(
         admin -> admin.deleteReplication(table, isForced),
         "table " + table + " has no replication");
+  }
+
+  /** Success in the wrong cluster would invite its shutdown. A forced promotion may be repeated. */
+  private static void checkPromotable(String table, ReplicationStatus status, boolean isForced) {
+    if (status.role() == ReplicationStatus.Role.PRIMARY
+        && !(isForced && status.lossWindowStart().isPresent())) {
+      throw new RowshardException(
+          ErrorCode.INVALID_ARGUMENT,
+          "table=%s is already the primary in this cluster; to promote the other, pass --bootstrap-servers %s"
+              .formatted(table, String.join(",", status.peerAddresses())));
+    }
   }
 
   private static String describeLossWindow(Instant start) {

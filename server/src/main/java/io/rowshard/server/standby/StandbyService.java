@@ -41,7 +41,9 @@ public final class StandbyService {
     this.groups = groups;
     this.pages = pages;
     // A standby's ranges get no write requests, whose memory the pages take instead.
-    memory = new MemoryPool(context.loop(), context.admission().getBudget().requests().getLimitBytes() / 2);
+    memory =
+        new MemoryPool(
+            context.loop(), context.admission().getBudget().requests().getLimitBytes() / 2);
   }
 
   /** Call this at each tick. */

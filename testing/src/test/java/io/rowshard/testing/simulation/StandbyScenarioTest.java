@@ -545,9 +545,11 @@ class StandbyScenarioTest {
     List<String> tables = IntStream.range(0, 60).mapToObj(index -> "table-" + index).toList();
     for (String table : tables) {
       simulation.await(primary.getAdmin().createTable(table, List.of(), TableOptions.DEFAULT));
-      simulation.await(admin.getReplications().createReplication(table, getAddress(primary.cluster)));
+      simulation.await(
+          admin.getReplications().createReplication(table, getAddress(primary.cluster)));
     }
-    tables.forEach(table -> simulation.await(primary.client.write(new Put(table, KEY).add("value", KEY))));
+    tables.forEach(
+        table -> simulation.await(primary.client.write(new Put(table, KEY).add("value", KEY))));
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(tables).allMatch(table -> simulation.await(client.get(table, KEY)).isPresent());
@@ -562,7 +564,9 @@ class StandbyScenarioTest {
     assertFailure(primary.getAdmin().getReplications().waitUntilStandbyApplied(TABLE), "exceeded");
     assertThat(getStatus().problem()).isPresent();
     assertFailure(promoteStandby(/* force= */ false), "the standby");
-    cluster.getServers().forEach(server -> server.getMachine().getDisk().setCapacityBytes(1L << 30));
+    cluster
+        .getServers()
+        .forEach(server -> server.getMachine().getDisk().setCapacityBytes(1L << 30));
     simulation.runFor(Duration.ofSeconds(30));
     primary.save(createAppend("b"));
     awaitWatermark();
