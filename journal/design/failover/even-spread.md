@@ -18,6 +18,7 @@ The figures come from `SlowServerTest` and `FailureDetectionTest`, which run the
 | A quarantine continued while the receivers were overloaded. | Empty servers stood beside saturated ones for a minute. | A capacity returns once the usual delay, averaged over 10 s, exceeds the delay at which it fell. | The test fails. | Even within 20 s |
 | At a restart, only unopened ranges returned to servers that were evicted just before it. | Servers registered with 0 to 429 ranges, and the full ones failed 600,000 writes. | A registering server passes its excess over the mean on. | 0 to 40 | 30 each |
 | A server kept the long silence timeout of its own pauses while its rack failed. | One eviction came 3.4 s after the others. Its earlier pauses are the likely cause. | It gets the usual timeout. | 3 of 4 evicted in 1.2 s | 4 of 4 |
+| A restored server can be really slow. Its eviction put all its ranges on the other survivors. | With the first change, a survivor with 329 ranges was evicted 15 s after the rack, and writes stalled again. | While failures exceed the budget, it sheds first. | Evicted | It sheds, and is evicted only if it releases nothing. |
 
 The parts of the first change were measured only together. With it, a run on harsher hosts used all 20 survivors, and they held at most 340 ranges. It still stalled for 12 s:
 the survivors' event loops waited for a core 45% of the time. An even spread does not help a fleet that lacks the CPU.

@@ -289,6 +289,24 @@ class SlowServerTest {
     assertThat(cluster.countOpenRanges().get(0)).isGreaterThanOrEqualTo(minRangeCount);
   }
 
+  /** Its eviction would add all its ranges to survivors that have no capacity to spare. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void overloadedSurvivorOfARackIsEvictedOnlyIfItCannotShed(
+      boolean releasesRanges, int expectedEvictionCount) {
+    ControlPlane cluster =
+        new ControlPlane(12, 360, UnaryOperator.identity(), index -> "rack-" + index % 3);
+    cluster.runForSeconds(10);
+    IntStream.of(0, 3, 6, 9).forEach(index -> cluster.serverMachines.get(index).cutPower());
+    runWithDelays(cluster, 20, (index, rangeCount) -> 10);
+    cluster.servers.get(1).releasesRanges = releasesRanges;
+
+    runWithDelays(cluster, 4, (index, rangeCount) -> index == 1 && rangeCount > 36 ? 1200 : 10);
+
+    assertThat(cluster.getCount("evictions")).isEqualTo(4 + expectedEvictionCount);
+    assertThat(cluster.countOpenRanges().get(1)).isLessThanOrEqualTo(36);
+  }
+
   @Test
   void rackThatFailsOverTwelveSecondsIsEvictedServerByServer() {
     ControlPlane cluster = createFleet();

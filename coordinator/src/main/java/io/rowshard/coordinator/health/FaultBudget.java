@@ -54,6 +54,8 @@ final class FaultBudget {
   /** The capacity, in servers, that running servers may lose. Here a rack counts as its size. */
   private final double spareCapacity;
 
+  private final boolean isUsedByFailures;
+
   /**
    * Takes the state before this evaluation's evictions. A server counts as uninterrupted unless it
    * has returned after {@code interruptionNanos}. {@code downCount} servers are in service, but
@@ -93,10 +95,12 @@ final class FaultBudget {
             .filter(member -> !isInFailingRack(member))
             .count();
     int totalCount = members.size() + downCount;
+    long remainingCount = computeMaxFaultCount(totalCount) - (totalCount - survivorCount);
+    isUsedByFailures = remainingCount < 0;
     spareCapacity =
         Math.max(
             Math.max(1 / SHEDDING_SHARE, MIN_SPARE_SHARE * (double) survivorCount),
-            (double) (computeMaxFaultCount(totalCount) - (totalCount - survivorCount)));
+            (double) remainingCount);
   }
 
   static long computeMaxFaultCount(long count) {
@@ -149,6 +153,13 @@ final class FaultBudget {
   /** Returns whether slow servers may lose further capacity by planned moves. */
   boolean allowsShedding() {
     return computeShedCapacity() < SHEDDING_SHARE * spareCapacity;
+  }
+
+  /**
+   * Returns whether the survivors of many failures should get a slow server's load only in part.
+   */
+  boolean prefersShedding() {
+    return isUsedByFailures && allowsShedding();
   }
 
   /** Returns whether failures have taken the capacity on which earlier shedding relied. */

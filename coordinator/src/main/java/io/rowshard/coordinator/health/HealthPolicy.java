@@ -154,6 +154,7 @@ final class HealthPolicy {
     // Where all servers have long delays, moves are slow and an eviction stalls its ranges for
     // long.
     long recoveryNanos = MILLISECONDS.toNanos(delayLimits.recoveryMillis());
+    boolean prefersShedding = budget.prefersShedding();
     return List.of(
         new Symptom(
             Cause.LOG_STALL,
@@ -166,7 +167,9 @@ final class HealthPolicy {
         new Symptom(
             Cause.SEVERE_DELAY,
             member ->
-                member.observed.rangeCount() > 0 && DelayLimits.isEvictionFaster(member.observed)
+                member.observed.rangeCount() > 0
+                        && !prefersShedding
+                        && DelayLimits.isEvictionFaster(member.observed)
                     ? (long) (member.health.capacity().severeTimeouts() * slowTimeoutNanos)
                     : 0,
             Math.max((long) (SEVERE_TIMEOUTS * (double) slowTimeoutNanos), recoveryNanos)),
