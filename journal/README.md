@@ -167,6 +167,7 @@ Add each new design entry or measurement to the index below.
 - [The first runs on 300 and 100 servers](measurements/earlier-scale-runs.md)
 - [The fault schedule on 30 machines](measurements/fault-schedule.md)
 - [Comparing with HBase fairly](measurements/hbase-comparison.md)
+- [A newcomer's trial of the manual](measurements/newcomer-trial.md)
 - [What broke at each size](measurements/scale.md)
 - [Server CPU at the fleet shape, and the highest rate](measurements/server-cpu.md)
 - [Where the time goes at full size](measurements/where-time-goes.md)
