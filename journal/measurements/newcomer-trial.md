@@ -19,7 +19,7 @@ The trial therefore did not cover the systemd unit, racks, host names or a coord
 |---|---|
 | The second and third coordinator exited, because each binds port 8903 on 127.0.0.1 whatever its host is. No page said how those ports are derived. | Deployment gives the offsets, and says that coordinators on one machine need different ports. |
 | `wait-replicated`, copied from the runbook, called 127.0.0.1 without a certificate. Only the command line's page named the environment variables. | Deployment exports them, and the runbooks link there. |
-| Deployment ended before the first write. No page showed a client certificate, a grant and a TLS connection together, and the first write failed for lack of a grant. | Deployment has a section for that. |
+| Deployment ended before the first write. No page showed a client certificate, a grant and a TLS connection together. A write that was tried before the grant failed with a clear error. | Deployment has a section for that. |
 | No page named the Java package, or showed a `get`. The guess `io.rowshard.client` was right. | The client's page has both. |
 | The certificates are created with `rowshard` one step before it is installed. | The step names `bin/rowshard` of the checkout. |
 | Security said "Clients have no quotas", which suggested that there are none. | It links to the quotas of tables. |
