@@ -1,6 +1,7 @@
 package io.rowshard.cli.admin;
 
 import io.rowshard.cli.data.Output;
+import io.rowshard.client.Admin;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.ReplicationStatus;
 import io.rowshard.client.RowshardException;
@@ -101,9 +102,7 @@ public final class ReplicationCommands {
     ReplicationStatus status =
         options.runChange(
             admin -> {
-              admin
-                  .getReplicationStatus(table)
-                  .ifPresent(old -> checkPromotable(table, old, isForced));
+              checkPromotable(admin, table, isForced);
               return isForced ? admin.promoteStandby(table) : admin.switchOverToStandby(table);
             });
     options.output.printResult(
@@ -134,8 +133,18 @@ public final class ReplicationCommands {
   }
 
   /** Success in the wrong cluster would invite its shutdown. A forced promotion may be repeated. */
-  private static void checkPromotable(String table, ReplicationStatus status, boolean isForced) {
-    if (status.role() == ReplicationStatus.Role.PRIMARY
+  private static void checkPromotable(Admin admin, String table, boolean isForced) {
+    ReplicationStatus status;
+    try {
+      status = admin.getReplicationStatus(table).orElse(null);
+    } catch (RowshardException e) {
+      if (e.getCode() == ErrorCode.PERMISSION_DENIED) {
+        return; // The promotion will be refused too, and the audit log must name it.
+      }
+      throw e;
+    }
+    if (status != null
+        && status.role() == ReplicationStatus.Role.PRIMARY
         && !(isForced && status.lossWindowStart().isPresent())) {
       throw new RowshardException(
           ErrorCode.INVALID_ARGUMENT,

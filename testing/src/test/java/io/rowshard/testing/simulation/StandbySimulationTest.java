@@ -37,7 +37,7 @@ class StandbySimulationTest {
         replaceUses(
             "coordinator.service.ReplicationLink",
             "advanceSwitchover",
-            "position",
+            "min",
             "$_ = Long.MAX_VALUE;")),
     WATERMARK_OF_THE_REPORT(
         replaceUses(
