@@ -34,9 +34,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -60,7 +60,7 @@ class FileMoveScenarioTest {
       List.of("a", "b", "c", "a", "b", "c", "a", "b", "c");
 
   private final long seed;
-  private final Map<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+  private final SortedMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
   private Scenario scenario;
   private Simulation simulation;
   private SimulatedCluster cluster;
@@ -320,11 +320,13 @@ class FileMoveScenarioTest {
     for (int round = 0; round < 4; round++) {
       String snapshot = "snapshot" + round;
       List<Node> servers = cluster.getServers();
-      servers.forEach(each -> getDisk(each).setCapacityBytes(random.nextInt(2, 8) * DISK_BYTES));
+      servers.forEach(
+          each -> getDisk(each).setCapacityBytes((long) random.nextInt(2, 8) * DISK_BYTES));
       awaitMoves();
       simulation.await(admin.createSnapshot(snapshot, List.of(TABLE)));
-      valuesBySnapshot.put(snapshot, new LinkedHashMap<>(values));
-      servers.forEach(each -> getDisk(each).setCapacityBytes(random.nextInt(2, 8) * DISK_BYTES));
+      valuesBySnapshot.put(snapshot, new TreeMap<>(values));
+      servers.forEach(
+          each -> getDisk(each).setCapacityBytes((long) random.nextInt(2, 8) * DISK_BYTES));
       awaitMoves();
       simulation.runFor(Duration.ofMillis(random.nextInt(2_000)));
 

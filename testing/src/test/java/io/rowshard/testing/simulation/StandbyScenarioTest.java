@@ -398,8 +398,8 @@ class StandbyScenarioTest {
   void switchoverFromARolledBackPrimaryLosesNoWrite() {
     createStandby();
     Runnable rollback = primary.cluster.prepareRollback();
-    simulation.runFor(Duration.ofSeconds(60));
-    jumpClocks(primary.cluster, Duration.ofSeconds(-60)); // As in a snapshot of virtual machines.
+    simulation.runFor(Duration.ofMinutes(1));
+    jumpClocks(primary.cluster, Duration.ofMinutes(-1)); // As in a snapshot of virtual machines.
     rollback.run();
     ClientCore writer = primary.addClient("writer", Scenario.DELIVERY_TIMEOUT);
     simulation.await(writer.write(createPut("unreplicated")));
