@@ -54,7 +54,7 @@ On real processes, 250,000 keyed increments and appends stayed exact through ten
 
 ## What remains
 
-- **Checks:** 5,000 seeds of `--standby` (400 have passed since the last fix), an HBase table, and a link of 80 ms on real processes. The simulation omits the faults in `StandbySimulation.EXCLUDED_FAULTS`, above all wrong clocks, and its table has no time to live.
+- **Checks:** 5,000 seeds of `--standby` (400 have passed since the last fix), and a link of 80 ms on real processes. The simulation omits the faults in `StandbySimulation.EXCLUDED_FAULTS`, above all wrong clocks, and its table has no time to live.
 - **Scale:** nothing has run above seven servers. Each server of the standby holds the primary's routes as objects (`SourceRoutes`), and `StandbyProgress.summarize` visits all ranges at each tick of the coordinator, for the gauges. Run `FleetLoad` with a standby.
 - **Memory:** `StateScan` reserves nothing for a large cell or for its runs' read buffers.
 - **`replication verify`:** `StateScan` can produce a digest of a page at a position, and the standby can compare it where `PageApplication` would apply it. Both sides must use the same cutoffs.
