@@ -8,6 +8,7 @@ import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerStatus;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntBinaryOperator;
 import java.util.function.UnaryOperator;
@@ -287,6 +288,30 @@ class SlowServerTest {
     runWithDelays(cluster, seconds, (index, rangeCount) -> index == 0 ? 300 : 10);
     runWithDelays(cluster, 5, (index, rangeCount) -> 10);
     assertThat(cluster.countOpenRanges().get(0)).isGreaterThanOrEqualTo(minRangeCount);
+  }
+
+  /** Its delay is normal only while it has no ranges, as on a machine that lacks CPU. */
+  @Test
+  void serverThatWasEvictedAsSlowRecoversLessOfARackThanOneThatShed() {
+    ControlPlane cluster =
+        new ControlPlane(30, 3000, UnaryOperator.identity(), index -> "rack-" + index % 3);
+    cluster.runForSeconds(10);
+    runWithDelays(cluster, 4, (index, rangeCount) -> index == 0 && rangeCount > 0 ? 1200 : 10);
+    assertThat(cluster.getCount("evictions")).isOne();
+    IntBinaryOperator delays =
+        (index, rangeCount) -> Set.of(0, 1, 3).contains(index) && rangeCount > 0 ? 300 : 10;
+    runWithDelays(cluster, 100, delays);
+
+    for (int index = 2; index < 30; index += 3) {
+      cluster.serverMachines.get(index).cutPower();
+    }
+    runWithDelays(cluster, 2, delays);
+
+    assertThat(cluster.getStatus().getUnavailableRangeCount()).isZero();
+    assertThat(cluster.getCount("evictions")).isEqualTo(11);
+    List<Integer> counts = cluster.countOpenRanges();
+    assertThat(counts.get(0)).as("the mean is 150").isBetween(1, 100);
+    assertThat(counts.get(1)).as("the mean is 150").isGreaterThan(100);
   }
 
   /** Its eviction would add all its ranges to survivors that have no capacity to spare. */

@@ -219,6 +219,7 @@ public final class HealthMonitor {
     List<Runnable> reports = new ArrayList<>();
     for (Eviction eviction : evictions) {
       Server server = requireNonNull(metadata.getServer(eviction.serverId()));
+      server.wasEvictedAsSlow |= eviction.cause().severity == Eviction.Severity.SLOW;
       reports.add(prepareReport(server, eviction.cause()));
       evictedServers.add(server);
       if (eviction.cause() == Eviction.Cause.UNUSABLE_RACK) {

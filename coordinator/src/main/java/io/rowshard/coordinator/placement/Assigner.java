@@ -266,11 +266,15 @@ public final class Assigner {
       RangeRecord record = records.get(index);
       Server target = Collections.min(targets, preferHolders(findRunHolders(record)));
       assignRecovery(ranges.get(index), record, target);
-      if (counts.mergeInt(target.id, 1, Integer::sum)
-          == (target.isWarm ? MAX_RECOVERY_SHARE_COUNT * quota : quota)) {
+      if (counts.mergeInt(target.id, 1, Integer::sum) == computeShareCount(target) * quota) {
         targets.remove(target);
       }
     }
+  }
+
+  /** Without ranges, a slow server has a normal delay too. So only its history identifies it. */
+  private static int computeShareCount(Server server) {
+    return server.isWarm && !server.wasEvictedAsSlow ? MAX_RECOVERY_SHARE_COUNT : 1;
   }
 
   private static Comparator<Server> preferHolders(IntSet holderIds) {
