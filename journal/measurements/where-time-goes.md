@@ -116,3 +116,4 @@ Running the optimizing compiler at the lowest priority on half of the servers mo
 2. Does a recovery get shorter once its steps no longer wait for whole iterations of a saturated loop? One machine does not have the VMs' round trips or their cost of sending.
 3. A rack's loss stalled for 15 s after that change. Is the cause shedding, datagrams or the hosts? Variants on the same machines separate them.
 4. The hosts differ too much between clusters. How do the stalls compare with those of 1a56ca9f when both alternate on the same machines?
+5. At full size: do the late map answers still fail writes in a rack's loss, do datagrams hold with 1.2 million pairs of client and server, and what does the coordinator's loop use now?
