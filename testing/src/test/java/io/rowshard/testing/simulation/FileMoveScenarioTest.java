@@ -36,7 +36,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -60,7 +60,7 @@ class FileMoveScenarioTest {
       List.of("a", "b", "c", "a", "b", "c", "a", "b", "c");
 
   private final long seed;
-  private final SortedMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+  private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
   private Scenario scenario;
   private Simulation simulation;
   private SimulatedCluster cluster;

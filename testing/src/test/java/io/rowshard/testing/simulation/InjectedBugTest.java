@@ -28,7 +28,6 @@ import static io.rowshard.testing.simulation.FaultType.SHARD_LOSS;
 import static io.rowshard.testing.simulation.FaultType.SLOW_DISK;
 import static io.rowshard.testing.simulation.FaultType.SLOW_METADATA;
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -36,16 +35,12 @@ import io.rowshard.testing.bytecode.RewritingClassLoader;
 import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.history.ViolationError;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.Properties;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Order;
@@ -60,7 +55,6 @@ import org.junit.platform.commons.support.ReflectionSupport;
 final class InjectedBugTest {
   private static final SeedRunner CORRECT_RUNNER = SeedRunner.create(List.of());
   private static final int MAX_SEED_COUNT = 1_000;
-  private static final int MAX_BATCH_SEED_COUNT = 8;
   private static final int MAX_SCENARIO_SEED_COUNT = 20;
 
   /** A scripted test, and a part of the message with which a bug makes it fail. */
@@ -87,43 +81,9 @@ final class InjectedBugTest {
           }
         };
 
-    OptionalLong seed = findSeed(readKnownSeed(bug), catchesBug);
+    long seed = BugSeeds.findSeed(bug, MAX_SEED_COUNT, catchesBug);
 
-    assertThat(seed)
-        .as("a seed that reports one of %s with bug=%s", expectedKinds, bug)
-        .isPresent();
-    System.out.println("Caught by seed: " + bug + "=" + seed.getAsLong());
-    CORRECT_RUNNER.runSeed(seed.getAsLong(), faults);
-  }
-
-  /** A change of the product can change what a seed reaches, so a known seed only saves time. */
-  private static long readKnownSeed(InjectedBug bug) throws IOException {
-    Properties seeds = new Properties();
-    try (InputStream input =
-        InjectedBugTest.class.getResourceAsStream("/injected-bug-seeds.properties")) {
-      seeds.load(input);
-    }
-    return Long.parseLong(seeds.getProperty(bug.name(), "1"));
-  }
-
-  /** Returns {@code knownSeed} if it matches, and otherwise the lowest seed that does. */
-  private static OptionalLong findSeed(long knownSeed, LongPredicate predicate) {
-    if (predicate.test(knownSeed)) {
-      return OptionalLong.of(knownSeed);
-    }
-    // A batch runs on those of JUnit's threads that are idle. Batches grow, because most searches
-    // end within a few seeds.
-    OptionalLong seed = OptionalLong.empty();
-    for (long first = 1, count = 1;
-        seed.isEmpty() && first <= MAX_SEED_COUNT;
-        first += count, count = Math.min(2 * count, MAX_BATCH_SEED_COUNT)) {
-      seed =
-          LongStream.range(first, first + count)
-              .parallel()
-              .filter(each -> each != knownSeed && predicate.test(each))
-              .findFirst();
-    }
-    return seed;
+    CORRECT_RUNNER.runSeed(seed, faults);
   }
 
   @ParameterizedTest

@@ -4,20 +4,26 @@ import static io.rowshard.testing.bytecode.Rewrite.replaceBody;
 import static io.rowshard.testing.bytecode.Rewrite.replaceUses;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.rowshard.testing.bytecode.Rewrite;
 import io.rowshard.testing.history.Violation.Kind;
 import io.rowshard.testing.history.ViolationError;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs a sample of {@link StandbySimulation}, and shows that its checks can fail. */
+@Execution(CONCURRENT)
 class StandbySimulationTest {
+  private static final SeedRunner CORRECT_RUNNER =
+      SeedRunner.create(StandbySimulation.class, List.of());
   private static final List<FaultType> ALL_FAULTS = List.of(FaultType.values());
   private static final int SEED_COUNT = 8;
   private static final int MAX_SEEDS_PER_BUG = 60;
@@ -55,11 +61,10 @@ class StandbySimulationTest {
 
   @Test
   void seedsPass() {
-    SeedRunner runner = SeedRunner.create(StandbySimulation.class, List.of());
     Counts totals = new Counts();
     LongStream.rangeClosed(1, SEED_COUNT)
         .parallel()
-        .mapToObj(seed -> runner.runSeed(seed, ALL_FAULTS))
+        .mapToObj(seed -> CORRECT_RUNNER.runSeed(seed, ALL_FAULTS))
         .toList()
         .forEach(result -> result.counts().forEach(totals::add));
 
@@ -69,13 +74,12 @@ class StandbySimulationTest {
 
   @ParameterizedTest
   @EnumSource
-  void checksFindInjectedBug(Bug bug) {
+  void checksFindInjectedBug(Bug bug) throws IOException {
     SeedRunner runner = SeedRunner.create(StandbySimulation.class, List.of(bug.rewrite));
 
-    assertThat(
-            LongStream.rangeClosed(1, MAX_SEEDS_PER_BUG)
-                .anyMatch(seed -> findsViolation(runner, seed)))
-        .isTrue();
+    long seed = BugSeeds.findSeed(bug, MAX_SEEDS_PER_BUG, each -> findsViolation(runner, each));
+
+    CORRECT_RUNNER.runSeed(seed, ALL_FAULTS);
   }
 
   private static boolean findsViolation(SeedRunner runner, long seed) {
