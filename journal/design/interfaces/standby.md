@@ -38,7 +38,7 @@ A stream with one reader cost 11 to 18% [by itself](change-streams.md#measuremen
 
 - A state page ended when its *input* reached a limit, and a cell counts as input before it is written. A cell of 10 MB therefore ended every page before itself. Only the test on real processes had such a cell.
 - A standby with a small log refused pages during each flush, and asked again only at its next tick. It fell behind the retention, copied again, and never finished (one seed in 400). A page now waits for the flush, and a refusal is polled after 20 ms.
-- Six injected bugs are found. `StandbySimulationTest` keeps five; a cursor that later flushes omit from the manifest took 89 s of seeds, too long for CI.
+- `StandbySimulationTest` finds six injected bugs. One, a cursor that later flushes omit from the manifest, took 89 s of seeds and was left out of CI until it had a known seed.
 - The first failing seed was the checker's: it took a row's least expected state after the read, and so from a later read.
 - From reading the code: a standby that was created after the primary had accepted a loss lacked its bound on lost idempotency keys, so a replay after a promotion could have counted twice.
 

@@ -37,6 +37,12 @@ class StandbySimulationTest {
             "resolveVersion",
             "appendWithBase",
             "$proceed($1, new byte[0]);")),
+    CURSOR_NOT_FLUSHED(
+        replaceUses(
+            "storage.RangeStandby",
+            "installFlush",
+            "getSourceSpans",
+            "$_ = flushedCursor.getSpansCount() == 0 ? $proceed($$) : null;")),
     STANDBY_TAKES_WRITES(
         replaceUses("server.write.MutationApplier", "applyBatch", "isReadOnly", "$_ = false;")),
     SWITCHOVER_WITHOUT_CATCH_UP(
