@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Execution(CONCURRENT)
 final class ClusterSimulationTest {
   private static final List<FaultType> ALL_FAULTS = List.of(FaultType.values());
   private static final SeedRunner RUNNER = SeedRunner.create(List.of());
@@ -85,7 +86,6 @@ final class ClusterSimulationTest {
   }
 
   @ParameterizedTest
-  @Execution(CONCURRENT)
   @EnumSource
   void clusterSurvivesRepeatedFaultsOfOneType(FaultType type) {
     String counter = "fault." + type.name().toLowerCase(Locale.ROOT);
@@ -100,7 +100,6 @@ final class ClusterSimulationTest {
   }
 
   @ParameterizedTest
-  @Execution(CONCURRENT)
   @ValueSource(longs = {101, 102, 103, 104, 105})
   void seedReplaysExactly(long seed) {
     SeedRunner.Result first = RUNNER.runSeed(seed, ALL_FAULTS);

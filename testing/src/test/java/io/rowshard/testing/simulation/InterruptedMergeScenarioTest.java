@@ -4,6 +4,7 @@ import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.rowshard.client.Delete;
 import io.rowshard.client.Increment;
@@ -21,11 +22,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Interrupts a merge of unflushed ranges, while a client with the old routes writes to both. */
+@Execution(CONCURRENT)
 class InterruptedMergeScenarioTest {
   private static final byte[] LOWER_KEY = toBytes("lower");
   private static final byte[] DELETED_KEY = toBytes("deleted");

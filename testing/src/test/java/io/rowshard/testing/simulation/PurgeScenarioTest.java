@@ -5,6 +5,7 @@ import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
@@ -32,10 +33,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What a purge removes from the disks, what it keeps, and when it refuses to report success. */
+@Execution(CONCURRENT)
 final class PurgeScenarioTest {
   private static final String SEEDS = "io.rowshard.testing.simulation.Scenario#getSeeds";
   private static final byte[] SECRET = createSecret(1);

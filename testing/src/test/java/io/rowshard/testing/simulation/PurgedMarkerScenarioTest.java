@@ -5,6 +5,7 @@ import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.rowshard.client.Delete;
 import io.rowshard.client.Put;
@@ -14,10 +15,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A purge never succeeds while a delete marker that precedes it is stored. */
+@Execution(CONCURRENT)
 final class PurgedMarkerScenarioTest {
   private static final byte[] SECRET = createSecret(1);
   private static final String LOWER_KEY = "lower";

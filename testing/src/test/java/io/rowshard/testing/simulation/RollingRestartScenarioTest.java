@@ -3,6 +3,7 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.simulation.SimulatedCluster.getClientAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.rowshard.client.Increment;
 import io.rowshard.client.WriteResult;
@@ -18,8 +19,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 
 /** The documented restart of servers, singly and in groups. */
+@Execution(CONCURRENT)
 class RollingRestartScenarioTest {
   private static final String TABLE = "spread";
   private static final int RANGE_COUNT = 240;
