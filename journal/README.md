@@ -97,6 +97,7 @@ Add each new design entry or measurement to the index below.
 - [Measuring a slow server, and leaving it as a follower](design/failover/slow-server-signals.md)
 - [How much load a slow server keeps](design/failover/slow-servers.md)
 - [Who takes over the load](design/failover/even-spread.md)
+- [A rack's ranges on a slow survivor](design/failover/slow-survivors.md)
 - [Writes before replay](design/failover/writes-before-replay.md)
 
 ### Coordinator
@@ -170,4 +171,5 @@ Add each new design entry or measurement to the index below.
 - [A newcomer's trial of the manual](measurements/newcomer-trial.md)
 - [What broke at each size](measurements/scale.md)
 - [Server CPU at the fleet shape, and the highest rate](measurements/server-cpu.md)
+- [Server CPU on thirty machines, by thread](measurements/cpu-by-thread.md)
 - [Where the time goes at full size](measurements/where-time-goes.md)
