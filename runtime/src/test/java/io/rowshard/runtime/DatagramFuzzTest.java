@@ -91,6 +91,30 @@ final class DatagramFuzzTest {
     assertThat(server.openMessage(5, sealed)).isEqualTo(message);
   }
 
+  /** This omits the connection ID, which is random, so that a damaged one selects no codec. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, DatagramCodec.KEY_BYTES})
+  void flippedHeaderBitYieldsNoMessage(int keyBytes) {
+    byte[] key = createBytes(keyBytes);
+    DatagramCodec client = new DatagramCodec(CONNECTION_ID, key, /* isServer= */ false);
+    DatagramCodec server = new DatagramCodec(CONNECTION_ID, key, /* isServer= */ true);
+    long sequence = 0;
+    for (int messageBytes : new int[] {100, 2 * DatagramHeader.FRAGMENT_BYTES}) {
+      for (int bitIndex = 0; bitIndex < Byte.SIZE * DatagramHeader.HEADER_BYTES; bitIndex++) {
+        int byteIndex = bitIndex / Byte.SIZE;
+        if (byteIndex >= 1 && byteIndex <= Long.BYTES) {
+          continue;
+        }
+        List<byte[]> datagrams = encodeMessage(client, sequence++, createBytes(messageBytes));
+        for (byte[] datagram : datagrams) {
+          datagram[byteIndex] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+        }
+
+        assertThat(decodeMessages(server, datagrams)).as("bitIndex=%d", bitIndex).isEmpty();
+      }
+    }
+  }
+
   @Test
   void oldestIncompleteMessageIsDroppedAtTheLimit() {
     int messageBytes = DatagramHeader.FRAGMENT_BYTES + 1;

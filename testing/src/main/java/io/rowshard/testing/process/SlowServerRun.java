@@ -8,12 +8,14 @@ import io.rowshard.benchmark.report.Report;
 import io.rowshard.cli.LocalNode;
 import io.rowshard.testing.process.SlowServerCommand.Cause;
 import io.rowshard.testing.process.TestCluster.Routing;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /** One server is slow for a minute, and must stop delaying writes within 10 s. */
 final class SlowServerRun {
@@ -32,8 +34,14 @@ final class SlowServerRun {
   private static final int MAX_SLOW_SECOND_COUNT = 2;
   private static final int MAX_STALL_MILLIS = 2_000;
 
-  /** Latencies exclude the linger. {@code p99Millis} has each second of the fault. */
-  record Result(long slowSecondCount, long longestStallMillis, List<Long> p99Millis) {}
+  /**
+   * Latencies exclude the linger.
+   *
+   * @param isEvicted whether the server was evicted for its delay within {@link #GRACE_SECONDS}
+   * @param p99Millis has each second of the fault
+   */
+  record Result(
+      long slowSecondCount, long longestStallMillis, boolean isEvicted, List<Long> p99Millis) {}
 
   private SlowServerRun() {}
 
@@ -48,17 +56,33 @@ final class SlowServerRun {
         };
     try (TestCluster cluster =
         TestCluster.start(directory, options.getBasePort(), SERVER_COUNT, routing, settings)) {
-      Runnable fault = prepareFault(cause, cluster, cluster.getServers().get(SLOW_SERVER_INDEX));
+      LocalNode server = cluster.getServers().get(SLOW_SERVER_INDEX);
+      Runnable fault = prepareFault(cause, cluster, server);
       Path reportFile = directory.resolve("load.json");
       CompletableFuture<CommandResult> load =
           CompletableFuture.supplyAsync(() -> runLoad(cluster, reportFile, rowsPerSecond));
       Waits.sleep(FAULT_START);
+      long earlierEvictionCount = countDelayEvictions(cluster, server);
       long faultEpochMillis = System.currentTimeMillis();
       fault.run();
+      Waits.sleep(Duration.ofSeconds(GRACE_SECONDS));
+      boolean isEvicted = countDelayEvictions(cluster, server) > earlierEvictionCount;
       verify(load.join().exitCode() == 0, "the load failed: %s", load.join());
       cluster.checkNoProcessFailed();
-      return checkReport(callUnchecked(() -> Report.read(reportFile)), faultEpochMillis);
+      return checkReport(callUnchecked(() -> Report.read(reportFile)), faultEpochMillis, isEvicted);
     }
+  }
+
+  /** Counts the logged evictions that took ranges from {@code server} because of its delay. */
+  private static long countDelayEvictions(TestCluster cluster, LocalNode server) {
+    Pattern eviction =
+        Pattern.compile(
+            "Evicting server %s: cause=(LOG_STALL|SEVERE_DELAY) log_id=\\d+ range_count=[1-9]"
+                .formatted(Pattern.quote(cluster.getAddress(server))));
+    return cluster.getCoordinators().stream()
+        .map(coordinator -> callUnchecked(() -> Files.readString(coordinator.getLogFile())))
+        .flatMap(log -> eviction.matcher(log).results())
+        .count();
   }
 
   private static Runnable prepareFault(Cause cause, TestCluster cluster, LocalNode server) {
@@ -87,7 +111,7 @@ final class SlowServerRun {
             String.class));
   }
 
-  private static Result checkReport(Report report, long faultEpochMillis) {
+  private static Result checkReport(Report report, long faultEpochMillis, boolean isEvicted) {
     int faultSecond = (int) ((faultEpochMillis - report.result().startEpochMillis()) / 1000);
     List<Long> baseline = listP99Millis(report, faultSecond - BASELINE_SECONDS, BASELINE_SECONDS);
     verify(
@@ -99,10 +123,12 @@ final class SlowServerRun {
         new Result(
             countSlowSeconds(p99Millis.subList(GRACE_SECONDS, FAULT_SECONDS)),
             Math.round(report.summary().longestStallMillis()),
+            isEvicted,
             p99Millis);
+    // After a prompt eviction, the p99 of every second can be below MAX_P99_MILLIS.
     verify(
-        countSlowSeconds(p99Millis.subList(0, GRACE_SECONDS)) > 0,
-        "the fault delayed no writes: %s",
+        isEvicted || countSlowSeconds(p99Millis.subList(0, GRACE_SECONDS)) > 0,
+        "the fault neither delayed writes nor caused the server's eviction: %s",
         result);
     verify(
         report.summary().writeErrorCount() == 0
