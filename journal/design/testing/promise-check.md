@@ -2,70 +2,75 @@
 
 ## Problem
 
-Release 0.3.0 changes how a range opens, how run files are written, what a read waits for and how TLS records are sent. It adds change streams, a gateway and
-shedding from slow servers. Each had its own tests. This check ran them together, with a recorder and checkers that are independent of the product's and are not in this repository.
+Release 0.3.0 changes how a range opens and splits, how small writes travel, where replicas live, and in which order a server's event loop runs its work. It adds change streams, a gateway
+and quotas. Each had its own tests. This check ran them together, with a recorder and checkers that are independent of the product's and are not in this repository.
 
 ## Method
 
-Unmodified nodes ran in separate network namespaces on one busy machine. Clients with timeouts of 0.3 to 30 s sent every kind of request, while ranges moved and split, and
+Unmodified nodes ran in separate network namespaces on one machine with 32 cores and a load average of about 100. Clients with timeouts of 0.3 to 30 s sent every kind of request, while ranges moved and split, and
 tables were altered, purged, re-created and restored. Each run ended with a kill or a power cut of all nodes. A search then looked for a valid order of each row's calls.
 
-- **Streams.** Four consumers folded the changes, discarded batches, and resumed from serialized, split and merged cursors. A folded row counts as a read that lasts from the watermark
+- **Streams.** Four consumers folded the changes, discarded batches, and resumed from serialized, split and merged cursors. Two alternated between Java and a gateway. A folded row counts as a read that lasts from the watermark
   until its delivery, so the same search checks S1 and S2.
 - **Gateways.** Keyed increments and appends were retried through two gateways that were killed, paused and starved. All attempts count as one write.
+- **Datagrams.** The firewall dropped 3% in each direction. Faults dropped 40% or all of them, only the short ones, or only TCP.
+- **Splits, moves and quotas.** Bursts of increments went to new tables of one range, and files moved at any imbalance. One table had a permanent quota below its demand, and two had temporary ones.
 - **Starvation** is a series of pauses of 5 to 250 ms. A power cut discards or tears the unsynced writes of a block device under ext4.
 
 | Seed | Commit | Faults | Writes | Result |
 |---|---|---|---|---|
-| 4301 | e23ea8b9 | TLS; kills, pauses, partitions, an emptied disk | 100,483 | Passed with the corrected checker |
-| 4303 | e23ea8b9 | Power cuts, starvation | 49,396 | The same, but a purge was refused; see below |
-| 4311 | e23ea8b9 | Starvation, second kills, partitions | 71,701 | Passed |
-| 4313 | e23ea8b9 | Upgrade from 0.2.0 with one rollback, under faults | 83,333 | Passed |
-| 4320 | 4d852d4a with the fix below | TLS; also full, hung, slow and old disks, and wrong clocks | 109,523 | Passed |
-| 4322 | The same | Power cuts, also after a clean stop, a snapshot and a restore | 61,098 | Passed |
-| 4332 | d808ee29 | Power cuts of ten servers with coded runs; twice, two servers and a coordinator were then emptied | 79,390 | Passed |
-| 4342 | 0e108705 | TLS; starvation, second kills, partitions | 134,042 | Passed |
-| 4344 | 0e108705 | TLS; upgrade with one rollback, under faults | 106,500 | Passed |
-| 4351 | a67ec9d4 | TLS; one fault at a time, for 11 s or more | 129,842 | Passed |
+| 5100 | b3f1bba9 | TLS; kills, pauses, partitions, disk faults, a wrong clock | 151,148 | Passed |
+| 5102 | b3f1bba9 | Power cuts; two servers and a coordinator were then emptied | 107,388 | A stray SIGHUP stopped a server, and no move was counted |
+| 5111 | 2d0a8660 | Starvation, second kills, partitions | 138,001 | Passed |
+| 5113 | 2d0a8660 | Upgrade from 0.2.0 with one rollback, under faults | 126,057 | Passed |
+| 5143 | 2d0a8660 | Power cuts of six servers | 88,622 | Passed |
+| 5151 | 2d0a8660 | Starvation, kills of racks and of all nodes, datagram loss | 136,088 | Passed |
+| 5162 | 4f39ffdb | Power cuts in a run with moves of files | 125,255 | Passed |
+| 5180 | 66854ab6 | TLS; all kinds | 111,008 | Only the coverage check failed: the sampler missed a move that the log shows |
+| 5181 | 66854ab6 | As 5111 | 138,330 | Passed |
+| 5182 | 66854ab6 | Power cuts, starvation | 94,378 | Passed |
+| 5183 | 66854ab6 | As 5113 | 136,096 | One outcome was 528 ms late at the clients' start |
+| 5192 | cd6fbdfd | TLS; all kinds | 113,915 | Passed |
 
-In total there were 925,308 writes, of which 18,564 were `UNKNOWN`, and 134,556 reads, under 197 faults with 28 power cuts. No row exceeded the search's limit. A seed does not fix the timing.
+In total there were 1,466,286 writes, of which at least 49,042 were `UNKNOWN`, and 113,726 reads, under 343 faults with 54 power cuts. No row exceeded the search's limit. A seed does not fix the timing.
 
 ## Promises
 
 | Promise | Checked by | Not checked |
 |---|---|---|
-| P1: a saved write is synced on three machines, and each row is linearizable | The search, the final scans, and emptied disks after a cut | Power cuts with TLS, XFS or btrfs; flipped bits; failing disks |
+| P1: a saved write is synced on three machines, and each row is linearizable | The search, the final scans, and emptied disks after a cut | Power cuts with TLS, XFS or btrfs; flipped bits |
 | P2: one outcome for each write, and a final `resolve` | Every future, flush, close, listener and counter | `resolve` after 10 minutes |
-| P3 and P4: exactly once, in call order | Pipelined counters and appended IDs; replayed and conflicting keys | Replays after `accept-loss` |
-| P5: an outcome within the timeout, while other ranges continue | No outcome was over 390 ms late, without the recorder's own pauses. In seed 4351 the slowest probe put took 1.1 s. | The check of other ranges fails only above 10 s; it covered 11 faults. |
-| S1: each change once, in order | 602,322 changes, 718 resumptions and 19 resets; folded rows against the final ones | Expired retention, `DATA_LOST`, `LATEST`, `EARLIEST`, tables with a time to live, `stream read` |
+| P3 and P4: exactly once, in call order, also through session checkpoints of format 4 | Pipelined counters and appended IDs; replayed and conflicting keys | Replays after `accept-loss` |
+| P5: an outcome within the timeout, while other ranges continue | Apart from seed 5183, no outcome was over 420 ms late, without the recorder's own pauses. | The check of other ranges fails only above 10 s; it covered 8 faults. |
+| A datagram's frame is delivered once and in order | At least 100,887 requests as datagrams, 3,193 losses and 17,366 repetitions | Duplication and reordering by the network |
+| Multi-way splits and merges keep rows and sessions | 73 such splits and 19 merges | How soon a range splits |
+| Moves of files lose nothing | At least 49 MB moved | Shards; the final balance |
+| A quota holds for the cluster, with a burst of about one second | At 100 rows/s, no 10 s admitted more than 1,055 rows. Quotas refused at least 3,500 batches. | The rate of a quota in bytes; fairness between clients |
+| S1: each change once, in order | 672,084 mutations, 1,128 resumptions and 32 resets; 238,006 changes came through a gateway | Expired retention, `DATA_LOST`, `LATEST`, `EARLIEST`, the gateway's cursor calls |
 | S2: the watermark | Folded rows, as reads | Errors below 1.5 s |
-| Gateway: keyed writes apply once and in a stream's order, and gets are linearizable | 64,694 saved writes, of which 5,620 were duplicates, under 115 gateway faults | Puts, deletes, conditions, scans, revocation, limits, the Python package |
-| A range opens before its flush (I11) | Second kills 0.8 to 4.3 s after the first, and second power cuts | How many ranges opened that way was not counted. |
-| Recycled run files survive a power cut | At least 3,233 reused files in seeds 4322 and 4332 | Their erasure by a purge |
-| A read behind a barrier is current (I5) | Reads during pauses and partitions of owners | |
-| Shedding and eviction lose nothing | 25 starts of shedding; 17 evictions for delay, a stalled log or a shedding timeout | The documented times and budgets |
-| Rolling upgrade, rollback and finalization | Two runs, with the new client | That no write fails, because other faults ran too; clients of 0.2.0; a coordinator's rollback |
-| Snapshots are consistent cuts, and table changes hold once they return | 63 snapshots, and re-created tables | Backups, apart from two restores |
-| Nothing expires early or returns | The search; the latest expiry was 957 ms late | Wrong clocks on a majority; unconfirmed time |
-| No request or fault stops a node | No node or gateway exited by itself. | |
+| Gateway: keyed writes apply once and in a stream's order, and gets are linearizable | 50,155 saved writes, of which 8,413 were duplicates, under 201 gateway faults | Puts, deletes, conditions, scans, the Python package |
+| Recovery is correct when background results overtake queued tasks | Kills during and after starvation, and the simulation below | How often one overtook a task was not counted. |
+| Rolling upgrade, rollback and finalization | Two runs, with the new client | That no write fails, because other faults ran too; clients of 0.2.0 |
+| Snapshots are consistent cuts, and table changes hold once they return | 76 snapshots, and re-created tables | |
+| Nothing expires early or returns | The search; the latest expiry was 962 ms late | Wrong clocks on a majority; unconfirmed time |
+| No request or fault stops a node | No node or gateway exited, apart from the SIGHUP. | |
 
-Nothing here checked range merges (none occurred), the fleet's rates, floods of location requests, the HBase adapter, the Kafka sink, import and export, `config set`,
-several disks in one machine, refusals by role or grant, or certificate renewal. [Testing](../../../docs/internals/testing.md) lists the project's own tests.
+Nothing here checked standbys (R1 to R3), the fleet's rates, the HBase adapter, the Kafka sink, refusals by role or grant, or certificate renewal. Late map answers were neither provoked nor counted.
+[Testing](../../../docs/internals/testing.md) lists the project's own tests.
 
 ## Findings
 
 No write was lost or doubled, and no answer was wrong.
 
-- **A server logged a client's normal close as a refusal.** A reply that followed the peer's `close_notify` failed with an `SSLException`, which is logged like a bad certificate.
-  Seed 4301 had six such warnings. It is now an `EOFException` (695f53ab, `TlsTransportTest`), and the later runs had none.
-- **A search for a split key once found its run missing on all three holders.** Every row stayed readable, so a merge had probably just deleted that run. The cause is not confirmed.
-- **A purge failed in seed 4303,** because starvation had evicted a server. That is its documented result, so commands no longer overlap starvation.
+- **Outcomes can be late while a cold JVM starts 20 or more clients on this machine.** One of three short runs without faults had 11 late outcomes, by up to 829 ms. My first guess was a shared lock, but thread dumps showed only a brief wait for a class loader.
+  The scheduler's counters explain it: in seed 5183, the four busiest I/O threads ran for 36 to 49 ms during the late write, and waited for a CPU for 626 to 695 ms. The tolerance stays at 500 ms, and each report now includes those counters.
+- **The simulator can already reorder background results and tasks**, with `SLOW_TASK_QUEUE`, but only for the duration of that fault. I made it permanent in a private copy: a third of each server's task batches waited up to 5 ms,
+  and one in 50 up to 100 ms. With that and 12 fault types around recovery, seeds 510000 to 510149 passed.
+- **The SIGHUP came within a second or so of the exit of the shell that had started the run,** whose starvation pauses servers. A kernel sends that signal to an orphaned process group with a stopped member. It did not recur.
 
 ## Can the checkers fail?
 
-They detected 18 of 19 alterations of a recorded history, including a lost change and a watermark that was 3 s ahead. They missed one doubled delivery of a put.
+They detected all 19 alterations of seed 5151's history, including a lost change, a doubled one and a watermark that was 3 s ahead. The new checks detected unrecorded increments, and a quota of 140 rows/s in place of 100.
+A run of 20 s did not detect one of 135, because the limit is 1,200 rows in 10 s and it reached 1,183.
 
-The first stream checker had required each put's value exactly once, and reported 24 values twice in two runs. That was its own error: an append of zero bytes can be delivered as a `VALUE`,
-which repeats the cell. It now allows one repetition for each such append to that cell, which probably hid the alteration. Positions must still ascend, and each change of a counter or an
-appended list must add exactly one write.
+An append of zero bytes can be delivered as a `VALUE`, which repeats the cell, so the stream checker allows one repetition of a put's value for each such append.
