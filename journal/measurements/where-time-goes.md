@@ -104,16 +104,66 @@ Two runs had a time to live of 240 s and 20 generators of 3 cores. The hosts wit
 The first run found that an earlier eviction lengthened the next server's silence timeout to 6 s, and that five running servers were evicted in 100 s. Both were corrected before the second, which evicted one.
 Running the optimizing compiler at the lowest priority on half of the servers moved their median last open after the restart from 11 to 9 s. That is within the noise, so we dropped the idea.
 
-## What stands in the way
+### What stood in the way
 
 1. **The read of a closed log** is 0.5 s of one server's recovery of 0.6 s, and half of a rack's. It is nearly equal on all new owners, which wait for the same holders' scans.
 2. **Survivors of a rack have no spare CPU on these VMs**, where the network takes as much as Java, and the compiler a quarter of Java's share.
 3. **CPU for a row has not changed at this shape:** 61 µs in both runs. The profile is [flat](../design/runtime/foreground-cpu.md).
 
-## Questions for thirty servers
+## The questions after datagrams and pipelined recovery
 
 1. Do datagrams lower the CPU of a real network path, and how many does a starved machine drop? Loopback has no driver and loses none.
 2. Does a recovery get shorter once its steps no longer wait for whole iterations of a saturated loop? One machine does not have the VMs' round trips or their cost of sending.
 3. A rack's loss stalled for 15 s after that change. Is the cause shedding, datagrams or the hosts? Variants on the same machines separate them.
 4. The hosts differ too much between clusters. How do the stalls compare with those of 1a56ca9f when both alternate on the same machines?
 5. At full size: do the late map answers still fail writes in a rack's loss, do datagrams hold with 1.2 million pairs of client and server, and what does the coordinator's loop use now?
+
+## Thirty servers: two regressions that one machine hid
+
+Cells are the longest stalls in seconds, for puts, for counters and reads, and for other ranges. Each of the first three runs had its own hosts.
+
+| Commit | Withheld: median; 90% | One power cut | A rack is cut off | Failed writes when the racks lose power in turn, and restart 12 s after the first |
+|---|---|---|---|---|
+| 99a808f5 | 10%; 32% | 1.3; 1.7; 1.5 | 4.9; 7.7; 5.2 | 81,210 |
+| b7607f00 | 7%; 29% | 3.8; 4.3; 4.1 | 15.5; 17.3; 18.6 | 600,762 |
+| 87d19669 | 15%; 48% | 0.9; 1.9; 2.5 | 12.0; 13.2; 12.0 | 1,079,413 |
+
+We first blamed the second run on shedding alone, which had left 6 of 20 survivors without ranges. A control without shedding, beside the older commit on the same machines, showed a second cause:
+the [limit on bursts](../design/server/table-fairness.md) held the writes of slow servers for 15 s. The [spread](../design/failover/even-spread.md) was changed too, but the restart rack by rack has not run since.
+Runs on different hosts cannot be compared, so the next ones alternated with 1a56ca9f on one cluster, in this order. All nodes lost power at once, and started 5 s later.
+
+| Commit | Withheld: median; 90% | Median p99, ms | One power cut | A rack is cut off | Failed writes | Rows per CPU second, with the faults |
+|---|---|---|---|---|---|---|
+| 1a56ca9f | 5%; 28% | 164 | 1.2; 2.0; 1.3 | 2.7; 7.9; 1.9 | 43,374 | 8,301 |
+| 42d03483 | 8%; 25% | 217 | 0.9; 1.2; 1.1 | 5.3; 17.5; 4.3 | 0 | 8,168 |
+| 1a56ca9f | 3%; 33% | 270 | 3.0; 3.3; 3.3 | 3.9; 9.7; 2.6 | 21 | 8,552 |
+| 2d0a8660 | 5%; 23% | 54 | 1.1; 1.1; 0.8 | 5.0; 10.4; 7.2 | 53 | 8,281 |
+| 1a56ca9f | 5%; 32% | 217 | 1.3; 2.2; 3.0 | 3.7; 12.2; 4.4 | 0 | 8,542 |
+| 354890b8 | 4%; 26% | 66 | 0.9; 1.0; 0.5 | 3.1; 4.8; 3.1 | 0 | 8,312 |
+| 3f5ac55d | 4%; 25% | 58 | 0.8; 0.8; 1.2 | 4.8; 14.7; 12.5 | 10 | 8,218 |
+
+One server's loss and the p99 are better than in the release. A rack's ranges open in 1.6 to 2.0 s instead of 4.6 to 4.9 on the median owner, but a [slow survivor](../design/failover/slow-survivors.md) spoils that.
+The gain in CPU on loopback does not appear here; see [the threads](cpu-by-thread.md).
+
+## Commit 3f5ac55d on 300 servers
+
+The same load and faults as before, with generators of 4 cores. It saved 370 million rows with no wrong answer, and **4 writes failed**. The hosts withheld 5.5% from the median server, and 20% at 90%.
+
+| Phase | Limit | Half | 90% | Last | Where the time went, up to 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| One write, by request | 7 ms | 13 ms | 34 ms | p99 218 ms; slowest 4.4 s | The mean inside the median server is 11 ms | Four servers with idle CPU waited about 4 s. Two others had idle CPU and a p50 of 0.6 to 0.8 s, which suggests a host's network. We did not confirm that they were the followers of those four. |
+| One write of the load: each generator's median p99 | 0 | 188 ms | 221 ms | 852 ms | All generators are alike now, so the servers set it | A starved generator |
+| Server CPU | 0.27 cores | 0.44 | 0.51 | 0.65 | The median VM, at 7,500 rows/s: 0.30 computing, 0.14 in system calls, **0.92 sending** in the VM's network | All servers together use 127 cores, against 128 before |
+| One server's eviction: a new owner's log read | 0.1 s | 0.14-0.31 s | 0.16-0.43 s | 0.62 s | The fence takes 35 to 87 ms, the tail 11 to 20 and the replay 8 to 22 | |
+| A rack of 100 is cut off: a new owner's log read (176 owners) | 0.6 s | 1.9 s | 2.8 s | 7.0 s | Beside it, fences 0.4 s, opening 0.3, tails 0.3 and replay 0.15 | Not separated |
+| The same: each generator's longest stall | 5 s | 19.7 s | 21.5 s | 29 s | The median write is fast again after 12 s. Survivors were evicted four more times. | The failed writes waited for ranges that were still opening |
+
+- **Log reads take half as long, and the coordinator's loop fell from 0.70 to 0.42 cores.** The late map answers no longer failed writes, although the generators also had one more core.
+- **Running servers were evicted about 30 times before the rack's loss, against about 12.** Over the whole run, the cause was `SEVERE_DELAY` or `SHED_TIMEOUT` in 35 cases. The median generator's p99 rose from 86 to 188 ms.
+  The two runs had different hosts, so we cannot say how much of that is the stricter shedding.
+
+## What stands in the way
+
+1. **The health policy on noisy hosts.** It sheds about 15 times in three minutes on 30 servers and 92 times on 300. An emptied server looks healthy, so the policy forgets what it had learned when a rack fails.
+2. **Counters whose ranges are still opening** are the last to finish after a rack's loss, and cold reads are after a restart.
+3. **CPU for a row on real networks has not changed.** Datagrams lower the VM's network from 1.09 to 0.92 cores, but the log commits almost twice as many groups.

@@ -234,7 +234,9 @@ class FileMoveScenarioTest {
     saveRows();
     List<byte[]> deletedKeys = List.copyOf(values.keySet()).subList(0, values.size() / 4);
     steps.saveRows(deletedKeys, key -> new Delete(TABLE, key));
-    deletedKeys.forEach(values::remove);
+    for (byte[] key : deletedKeys) {
+      values.remove(key);
+    }
 
     List<Node> added = addServers(FOUR_MACHINES, DISK_BYTES);
     for (Node node : List.of(added.get(0), cluster.getServers().get(0))) {
