@@ -8,7 +8,7 @@ import io.rowshard.benchmark.report.Report;
 import io.rowshard.benchmark.report.ReportPrinter;
 import io.rowshard.benchmark.report.RunResult;
 import io.rowshard.benchmark.report.Verification;
-import io.rowshard.benchmark.verify.RunLedger;
+import io.rowshard.benchmark.verify.RunRegistry;
 import io.rowshard.benchmark.workload.Tables;
 import io.rowshard.benchmark.workload.Workload;
 import io.rowshard.benchmark.workload.WriteKind;
@@ -142,7 +142,7 @@ public abstract class AbstractBenchCommand implements Callable<Integer> {
       backend.createTableIfAbsent(
           tables.getName(kind), tables.getSplitKeys(kind), tables.getTimeToLive(kind));
     }
-    backend.createTableIfAbsent(RunLedger.getTableName(tablePrefix), List.of(), Duration.ZERO);
+    backend.createTableIfAbsent(RunRegistry.getTableName(tablePrefix), List.of(), Duration.ZERO);
     getOutput()
         .printf(
             Locale.ROOT, "tables are ready after %.1f s%n", (System.nanoTime() - startNanos) / 1e9)

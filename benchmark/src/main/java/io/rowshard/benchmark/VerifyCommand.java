@@ -9,7 +9,7 @@ import io.rowshard.benchmark.report.ReportPrinter;
 import io.rowshard.benchmark.report.Verification;
 import io.rowshard.benchmark.verify.Findings;
 import io.rowshard.benchmark.verify.History;
-import io.rowshard.benchmark.verify.RunLedger;
+import io.rowshard.benchmark.verify.RunRegistry;
 import io.rowshard.benchmark.verify.Verifier;
 import io.rowshard.benchmark.workload.Slice;
 import io.rowshard.benchmark.workload.Workload;
@@ -29,7 +29,7 @@ final class VerifyCommand implements Callable<Integer> {
   @ParentCommand private @Nullable AbstractBenchCommand parent;
 
   @Option(names = "--run-id", paramLabel = "N", description = "Default: the latest run.")
-  private int runId = RunLedger.LATEST_RUN_ID;
+  private int runId = RunRegistry.LATEST_RUN_ID;
 
   @Override
   public Integer call() throws IOException {
@@ -37,10 +37,10 @@ final class VerifyCommand implements Callable<Integer> {
     try (Backend backend = bench.openBackend()) {
       BackendClient client = backend.connect(ClientSettings.CONTROL);
       Workload workload =
-          new RunLedger(client, bench.getTablePrefix(), runId, Duration.ZERO).awaitWorkload();
+          new RunRegistry(client, bench.getTablePrefix(), runId, Duration.ZERO).awaitWorkload();
       int clientCount = workload.traffic().clientCount();
       History history =
-          new RunLedger(client, bench.getTablePrefix(), workload.runId(), Duration.ZERO)
+          new RunRegistry(client, bench.getTablePrefix(), workload.runId(), Duration.ZERO)
               .awaitHistory(clientCount);
       bench.getOutput().printf("verifying run ID %d%n", workload.runId()).flush();
       Findings findings = new Findings();

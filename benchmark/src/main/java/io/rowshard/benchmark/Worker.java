@@ -14,7 +14,7 @@ import io.rowshard.benchmark.report.RunResult;
 import io.rowshard.benchmark.report.ServerUsage;
 import io.rowshard.benchmark.verify.Findings;
 import io.rowshard.benchmark.verify.History;
-import io.rowshard.benchmark.verify.RunLedger;
+import io.rowshard.benchmark.verify.RunRegistry;
 import io.rowshard.benchmark.verify.Verifier;
 import io.rowshard.benchmark.verify.Verifiers;
 import io.rowshard.benchmark.workload.Slice;
@@ -47,7 +47,7 @@ final class Worker {
   private final Backend backend;
   private final ProgressListener listener;
   private final BackendClient controlClient;
-  private final RunLedger ledger;
+  private final RunRegistry registry;
   private final Verifiers verifiers;
 
   Worker(Task task, Backend backend, ProgressListener listener) {
@@ -57,8 +57,8 @@ final class Worker {
     workload = task.workload();
     controlClient = backend.connect(ClientSettings.CONTROL);
     Duration waitTimeout = Duration.ofSeconds(task.waitTimeoutSeconds());
-    ledger =
-        new RunLedger(controlClient, workload.tables().prefix(), workload.runId(), waitTimeout);
+    registry =
+        new RunRegistry(controlClient, workload.tables().prefix(), workload.runId(), waitTimeout);
     verifiers =
         Verifiers.create(workload, task.clientSlice(), controlClient, new Findings(), waitTimeout);
   }
@@ -66,7 +66,7 @@ final class Worker {
   RunResult run() {
     boolean leader = task.clientSlice().start() == 0;
     if (leader) {
-      ledger.publishWorkload(workload);
+      registry.publishWorkload(workload);
     }
     LoadGenerator generator =
         new LoadGenerator(workload, task.clientSlice(), backend, verifiers, listener);
@@ -116,7 +116,7 @@ final class Worker {
   }
 
   private long awaitStartEpochMillis() {
-    Workload published = ledger.awaitWorkload();
+    Workload published = registry.awaitWorkload();
     checkState(
         published.equals(workload),
         "the parts of a run need equal options: part 0 has %s, but this part has %s",
@@ -125,13 +125,13 @@ final class Worker {
     Long startEpochMillis = task.startEpochMillis();
     return startEpochMillis != null
         ? startEpochMillis
-        : ledger.awaitStartEpochMillis(task.clientSlice(), workload.traffic().clientCount());
+        : registry.awaitStartEpochMillis(task.clientSlice(), workload.traffic().clientCount());
   }
 
   private @Nullable History exchangeHistories() {
     try {
-      ledger.publishHistory(task.clientSlice(), verifiers.history());
-      return ledger.awaitHistory(workload.traffic().clientCount());
+      registry.publishHistory(task.clientSlice(), verifiers.history());
+      return registry.awaitHistory(workload.traffic().clientCount());
     } catch (IllegalStateException e) {
       verifiers.findings().reportIncomplete("the tables were not scanned: " + e.getMessage());
       return null;
@@ -144,9 +144,9 @@ final class Worker {
     ServerUsage usage = monitor == null ? null : monitor.finish(verifiers.findings());
     try {
       if (monitor != null) {
-        ledger.publishMeasurementEnd();
+        registry.publishMeasurementEnd();
       } else {
-        ledger.awaitMeasurementEnd();
+        registry.awaitMeasurementEnd();
       }
     } catch (IllegalStateException e) {
       listener.onStatus(e.toString());

@@ -244,7 +244,7 @@ public interface Admin {
   void confirmTimeAndDiscardStep();
 
   /**
-   * Returns the ranges that depend on the replicas that {@link #declareReplicasLost} would give up.
+   * Returns the ranges that depend on the replicas that {@link #declareReplicasLost} would abandon.
    * The report's window holds the saved writes that may then be lost undetected.
    */
   LossReport previewReplicaLoss(String... serverAddresses);

@@ -121,7 +121,7 @@ public final class CoordinatorMetrics {
         registry,
         "clocks.setback.seconds",
         "How far most clocks are behind a time that they had reached",
-        unused -> clocks.getSetbackMillis() / 1e3);
+        unused -> clocks.getBackwardStepMillis() / 1e3);
     createGauge(
         registry,
         "clocks.unconfirmed.seconds",

@@ -40,16 +40,16 @@ final class ClusterTimeTest {
   }
 
   @Test
-  void setbackOfAllClocksIsReportedUntilCorrected() {
+  void backwardStepOfAllClocksIsReportedUntilCorrected() {
     List<SimulatedMachine> machines = List.copyOf(cluster.simulation.getMachines());
     machines.forEach(machine -> machine.jumpWallClock(Duration.ofHours(-1)));
     cluster.runForSeconds(3);
-    assertThat(cluster.getStatus().getClocks().getSetbackMillis())
+    assertThat(cluster.getStatus().getClocks().getBackwardStepMillis())
         .isBetween(3_590_000L, 3_600_000L);
 
     machines.forEach(machine -> machine.jumpWallClock(Duration.ofHours(1)));
     cluster.runForSeconds(3);
-    assertThat(cluster.getStatus().getClocks().getSetbackMillis()).isZero();
+    assertThat(cluster.getStatus().getClocks().getBackwardStepMillis()).isZero();
   }
 
   @Test

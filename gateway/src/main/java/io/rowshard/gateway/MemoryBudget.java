@@ -28,7 +28,7 @@ final class MemoryBudget {
   }
 
   /** Returns whether more than half of the capacity is in use. */
-  boolean isScarce() {
+  boolean isUnderPressure() {
     return getUsedBytes() > capacityBytes / 2;
   }
 

@@ -123,7 +123,7 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
       var converted = Mutations.convertMutation(mutation);
       // A blocked call holds its request's memory, and a quota can block it for hours.
       future =
-          budget.isScarce() && client.isThrottled(converted.getTable())
+          budget.isUnderPressure() && client.isThrottled(converted.getTable())
               ? writer.tryWrite(converted)
               : writer.write(converted);
     } catch (IllegalArgumentException e) {

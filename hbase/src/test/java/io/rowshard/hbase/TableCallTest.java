@@ -295,7 +295,7 @@ final class TableCallTest {
 
   @Test
   @Timeout(60) // The client's own timeout is 10 minutes.
-  void clientGivesUpAWriteAtTheDeadlineOfItsCall() throws Exception {
+  void clientFailsAWriteAtTheDeadlineOfItsCall() throws Exception {
     TableName name = createTable(family -> family).getName();
     Schemas schemas = ((RowshardConnection) connection).createDirectContext(name).schemas();
     schemas.getCachedSchema(name).join();

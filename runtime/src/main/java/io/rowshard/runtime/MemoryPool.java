@@ -225,7 +225,7 @@ public final class MemoryPool {
   }
 
   /** Returns whether more than half of the pool is in use. */
-  public boolean isScarce() {
+  public boolean isUnderPressure() {
     return !isSpare(0);
   }
 

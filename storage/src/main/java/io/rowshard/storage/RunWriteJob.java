@@ -74,7 +74,7 @@ final class RunWriteJob {
     FINISHED
   }
 
-  /** The attempts at one run, after which a job gives up the runs that it has finished. */
+  /** The attempts at one run, after which a job discards the runs that it has finished. */
   private static final int MAX_ATTEMPT_COUNT = 4;
 
   /** A cell is read, decoded or joined to its suffixes, merged, framed and compressed. */

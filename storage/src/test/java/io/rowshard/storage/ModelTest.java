@@ -90,7 +90,7 @@ class ModelTest {
     private final Random random;
     private final StoreFixture fixture;
     private final ReferenceStore expected;
-    private final boolean isReadMemoryScarce;
+    private final boolean isReadMemoryLow;
     private final boolean suspendsReads;
     private final int maxKeyLength;
     private final int flushPercent;
@@ -116,13 +116,13 @@ class ModelTest {
     Scenario(long seed, boolean suspendsReads) {
       this.suspendsReads = suspendsReads;
       random = new Random(seed);
-      isReadMemoryScarce = suspendsReads || random.nextInt(5) == 0;
+      isReadMemoryLow = suspendsReads || random.nextInt(5) == 0;
       int maxFileBytes = choose(200, 2_000, Integer.MAX_VALUE);
       fixture =
           new StoreFixture(
               seed,
               StoreFixture.createSmallConfig(choose(0, 20_000, 1 << 24))
-                  .pagedReadBytes(isReadMemoryScarce ? choose(0, 10_000) : 1 << 30)
+                  .pagedReadBytes(isReadMemoryLow ? choose(0, 10_000) : 1 << 30)
                   .loadBytes(choose(0, 100_000, 1 << 24))
                   .maxFileBytes(maxFileBytes)
                   .maxWindowCount(2)
@@ -220,7 +220,7 @@ class ModelTest {
               .anyMatch(each -> each.getSummary().getMaxCellMillis(Namespace.ROW) >= cutoffMillis);
     }
 
-    /** Every read must have ended, and later ones must succeed however scarce the memory is. */
+    /** Every read must have ended, and later ones must succeed however low the memory is. */
     private void verifyReadsWithoutContention() {
       fixture.simulation.runFor(Duration.ofSeconds(10));
       assertThat(reads).allMatch(CompletableFuture::isDone);
@@ -510,7 +510,7 @@ class ModelTest {
 
     /**
      * Only the end of its store may make a read of several pages start again. A read may be refused
-     * only if the memory for such reads is scarce.
+     * only if the memory for such reads is low.
      */
     private <T> void checkRead(CompletableFuture<T> read, Consumer<T> check) {
       int earlierCrashCount = crashCount;
@@ -523,7 +523,7 @@ class ModelTest {
             if (crashCount > earlierCrashCount) {
               pattern += "|the read started again|range \\d+ is closed";
             }
-            if (isReadMemoryScarce) {
+            if (isReadMemoryLow) {
               pattern += "|the server is overloaded: reads of large rows .*";
             }
             assertThat(failure).hasMessageMatching(pattern);

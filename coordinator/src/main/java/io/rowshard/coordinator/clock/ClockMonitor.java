@@ -167,7 +167,7 @@ public final class ClockMonitor {
         Math.min(
             stepDetector.getMeasuredMillis(),
             inheritedMillis != 0 ? inheritedMillis : earliestMillis);
-    initialMillis = getSetbackMillis(continuousMillis) > 0 ? 0 : continuousMillis;
+    initialMillis = getBackwardStepMillis(continuousMillis) > 0 ? 0 : continuousMillis;
     if (bounds != null) {
       // Servers raise their estimates to this bound, so truncation errors must not accumulate.
       bounds = new Interval(Math.min(earliestMillis, continuousMillis - 1), bounds.latestMillis());
@@ -187,7 +187,7 @@ public final class ClockMonitor {
     // Clocks that are behind the committed expiry time are wrong, and their cells would expire
     // early.
     long serverMillis = vote.computeServerMajorityMillis();
-    return getSetbackMillis(serverMillis) > 0 || mayBeMinorityAhead(serverMillis)
+    return getBackwardStepMillis(serverMillis) > 0 || mayBeMinorityAhead(serverMillis)
         ? 0
         : serverMillis;
   }
@@ -208,9 +208,9 @@ public final class ClockMonitor {
   /**
    * Returns how far {@code timeMillis} is behind a time that a majority has reached before, or 0.
    */
-  private long getSetbackMillis(long timeMillis) {
-    long setbackMillis = metadata.getExpiryTimeMillis() - timeMillis;
-    return setbackMillis > ClockVote.TOLERANCE_MILLIS ? setbackMillis : 0;
+  private long getBackwardStepMillis(long timeMillis) {
+    long backwardStepMillis = metadata.getExpiryTimeMillis() - timeMillis;
+    return backwardStepMillis > ClockVote.TOLERANCE_MILLIS ? backwardStepMillis : 0;
   }
 
   /**
@@ -339,7 +339,8 @@ public final class ClockMonitor {
             .setRespondingMachineCount(vote.getRespondingMachineCount())
             .setMajorityMissing(findVotedMillis() == 0)
             .setRejectedStepMillis(rejectedStepMillis)
-            .setSetbackMillis(bounds == null ? 0 : getSetbackMillis(bounds.latestMillis()));
+            .setBackwardStepMillis(
+                bounds == null ? 0 : getBackwardStepMillis(bounds.latestMillis()));
     Interval reference = initialMillis == 0 ? bounds : new Interval(initialMillis, initialMillis);
     for (ClockSource source : sources) {
       Interval reading = source.findWallClock(voteNanos);

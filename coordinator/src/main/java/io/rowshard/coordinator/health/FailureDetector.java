@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /** Maintains each {@link ServerContact} from heartbeats and probes. */
 public final class FailureDetector {
-  private static final int WITNESS_COUNT = 2;
+  private static final int INDIRECT_PROBER_COUNT = 2;
   private static final int DELAY_WINDOWS_PER_SLOW_TIMEOUT = 10;
   private static final double DELAY_SAMPLE_WEIGHT = 1.0 / 32;
 
@@ -214,7 +214,7 @@ public final class FailureDetector {
         metadata.getServers().stream().filter(Server::isResponsive).toList();
     for (Server server : overdueServers) {
       if (!server.isResponsive()) {
-        probeServer(server, chooseWitnesses(server, responsiveServers));
+        probeServer(server, chooseIndirectProbers(server, responsiveServers));
       }
     }
   }
@@ -224,28 +224,29 @@ public final class FailureDetector {
         > ISOLATION_TIMEOUT_COUNT * getConfig().getEffectiveStallTimeoutNanos();
   }
 
-  private List<Server> chooseWitnesses(Server suspect, List<Server> responsiveServers) {
+  private List<Server> chooseIndirectProbers(Server suspect, List<Server> responsiveServers) {
     // The servers of a lost rack become overdue one by one, so the others still look responsive.
     List<Server> otherRackServers =
         responsiveServers.stream()
             .filter(server -> !server.info.getRack().equals(suspect.info.getRack()))
             .toList();
     List<Server> candidates =
-        otherRackServers.size() < WITNESS_COUNT ? responsiveServers : otherRackServers;
-    if (candidates.size() <= WITNESS_COUNT) {
+        otherRackServers.size() < INDIRECT_PROBER_COUNT ? responsiveServers : otherRackServers;
+    if (candidates.size() <= INDIRECT_PROBER_COUNT) {
       return candidates;
     }
-    // Neighboring IDs often share a rack, so the witnesses are far apart.
+    // Neighboring IDs often share a rack, so the indirect probers are far apart.
     int firstIndex = loop.getRandom().nextInt(candidates.size());
-    return IntStream.range(0, WITNESS_COUNT)
+    return IntStream.range(0, INDIRECT_PROBER_COUNT)
         .mapToObj(
             index ->
                 candidates.get(
-                    (firstIndex + index * candidates.size() / WITNESS_COUNT) % candidates.size()))
+                    (firstIndex + index * candidates.size() / INDIRECT_PROBER_COUNT)
+                        % candidates.size()))
         .toList();
   }
 
-  private void probeServer(Server server, List<Server> witnesses) {
+  private void probeServer(Server server, List<Server> indirectProbers) {
     Log log = server.log;
     if (log == null) {
       return;
@@ -253,7 +254,7 @@ public final class FailureDetector {
     long contactNanos = server.contact.lastContactNanos;
     prober.probeServer(
         server.info,
-        witnesses,
+        indirectProbers,
         (long) (PROBE_SHARE * getSilenceTimeoutNanos(server)),
         result -> {
           ServerContact contact = server.contact;

@@ -5,7 +5,7 @@ public enum Liveness {
   RESPONSIVE,
   /** Heartbeats are overdue. */
   SILENT,
-  /** The coordinator's ping failed, and no witness has confirmed it. */
+  /** The coordinator's ping failed, and no indirect prober has confirmed it. */
   UNREACHABLE,
   /** The failure is confirmed, and the process may still be running. */
   FAILED,

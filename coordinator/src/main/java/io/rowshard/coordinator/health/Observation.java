@@ -17,8 +17,8 @@ import java.util.function.BooleanSupplier;
  * @param lastDelayMillis the same in its last heartbeat alone
  * @param stepDelayMillis the same without writes, whose delay includes their queue
  * @param moveStallNanos for how long its requested moves have made too little progress, or 0
- * @param leaving whether an operator has asked it to give up its ranges
- * @param decommissioned whether it has given up all its ranges and replicas
+ * @param leaving whether an operator has asked it to release its ranges
+ * @param decommissioned whether it has released all its ranges and replicas
  * @param failedOpen whether another server has just opened a range that this one could not open
  * @param readsFailing whether it still cannot repeat a read that failed
  * @param canRangesOpenElsewhere whether every run of its ranges has a holder that is not stalled;

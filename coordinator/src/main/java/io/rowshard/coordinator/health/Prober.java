@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Pings a suspected server, directly and through witnesses. */
+/** Pings a suspected server, directly and through indirect probers. */
 final class Prober {
   /** A dying process may accept a connection and then reset it; the next attempt is refused. */
   private static final int MAX_PING_ATTEMPT_COUNT = 4;
@@ -38,20 +38,24 @@ final class Prober {
   /**
    * Reports {@link Liveness#DEAD} as soon as the registered process is known to have ended, and
    * {@link Liveness#SILENT} as soon as any node reaches it. Otherwise it reports {@link
-   * Liveness#FAILED} if a witness has confirmed the failure, or {@link Liveness#UNREACHABLE}.
+   * Liveness#FAILED} if a indirect prober has confirmed the failure, or {@link
+   * Liveness#UNREACHABLE}.
    */
   void probeServer(
-      ServerInfo server, List<Server> witnesses, long timeoutNanos, Consumer<Liveness> onResult) {
-    Probe probe = new Probe(witnesses.size() + 1, onResult);
+      ServerInfo server,
+      List<Server> indirectProbers,
+      long timeoutNanos,
+      Consumer<Liveness> onResult) {
+    Probe probe = new Probe(indirectProbers.size() + 1, onResult);
     pingServer(server, timeoutNanos, 1, probe);
     ProbeRequest request =
         ProbeRequest.newBuilder()
             .setPeerAddress(server.getPeerAddress())
             .setTimeoutMillis((int) NANOSECONDS.toMillis(timeoutNanos))
             .build();
-    for (Server witness : witnesses) {
+    for (Server indirectProber : indirectProbers) {
       callOnce(
-          witness.info,
+          indirectProber.info,
           Methods.PROBE,
           request,
           timeoutNanos * 3 / 2,

@@ -122,7 +122,7 @@ public final class Server {
     return !health.capacity().isReduced() && !isReportedSlow() && !isDiskLate();
   }
 
-  /** Returns whether an operator has asked the server to give up its ranges. */
+  /** Returns whether an operator has asked the server to release its ranges. */
   public boolean isLeaving() {
     return info.getState() != ServerInfo.State.ACTIVE;
   }

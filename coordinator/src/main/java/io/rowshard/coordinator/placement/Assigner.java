@@ -311,7 +311,7 @@ public final class Assigner {
     metadata.deleteRange(range);
   }
 
-  /** Assigns a range that its owner has given up, to the move's target if that is still usable. */
+  /** Assigns a range that its owner has released, to the move's target if that is still usable. */
   public void reassignReleasedRange(Range range, RangeRecord.Builder record) {
     Server target;
     if (range.request instanceof Range.Move move && canOwnRanges(move.target())) {

@@ -76,13 +76,13 @@ final class DiskUse {
   }
 
   /** Returns whether the fill of {@code source} exceeds that of the emptiest target enough. */
-  boolean canRelieve(Disk source, boolean hasStarted) {
+  boolean canOffload(Disk source, boolean hasStarted) {
     return !targets.isEmpty()
         && source.getFill() - targets.first().getFill() > (hasStarted ? 1 : 2) * stopTolerance;
   }
 
   boolean isUneven(boolean hasStarted) {
-    return disksByServerId.values().stream().anyMatch(disk -> canRelieve(disk, hasStarted));
+    return disksByServerId.values().stream().anyMatch(disk -> canOffload(disk, hasStarted));
   }
 
   /** Returns the bytes that the disks store beyond the mean fill. */

@@ -85,12 +85,12 @@ final class FileMovePlanner {
   /** A file with an absent or leaving holder is left to the repair. */
   private boolean isUseful(FileInfo file) {
     return disks.containsAll(file.getServerIdsList())
-        && canRelieveHolder(file, /* hasStarted= */ true);
+        && canOffloadHolder(file, /* hasStarted= */ true);
   }
 
-  private boolean canRelieveHolder(FileInfo file, boolean hasStarted) {
+  private boolean canOffloadHolder(FileInfo file, boolean hasStarted) {
     return file.getServerIdsList().stream()
-        .anyMatch(serverId -> disks.canRelieve(disks.getDisk(serverId), hasStarted));
+        .anyMatch(serverId -> disks.canOffload(disks.getDisk(serverId), hasStarted));
   }
 
   private void addCopyset(List<Integer> copyset) {
@@ -195,7 +195,7 @@ final class FileMovePlanner {
    */
   private void createCopyset(FileInfo file) {
     if (!Replicas.isCoded(file)
-        && canRelieveHolder(file, /* hasStarted= */ false)
+        && canOffloadHolder(file, /* hasStarted= */ false)
         && chooseCopyset(file).equals(file.getServerIdsList())) {
       addCopyset(replaceHolders(file).stream().sorted().toList());
     }

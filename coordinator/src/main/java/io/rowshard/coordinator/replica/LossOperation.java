@@ -11,17 +11,20 @@ import java.util.Collection;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A command that checks servers, surveys the ranges that it would affect, and may then apply. */
+/** A command that checks servers, assesses the ranges that it would affect, and may then apply. */
 final class LossOperation implements ReplicaOperation {
-  /** Runs once, when the survey is complete. */
+  /** Runs once, when the assessment is complete. */
   interface Conclusion {
     LossReport conclude() throws RpcException;
   }
 
   /**
-   * @param emptySurveyWaitReason if not null, why a survey without ranges is no result yet
+   * @param emptyAssessmentWaitReason if not null, why an assessment without ranges is no result yet
    */
-  record Plan(LossSurvey survey, @Nullable String emptySurveyWaitReason, Conclusion conclusion) {}
+  record Plan(
+      LossAssessment assessment,
+      @Nullable String emptyAssessmentWaitReason,
+      Conclusion conclusion) {}
 
   private static final String PENDING_LOSS =
       "the replicas of the servers that are declared lost have not been listed yet";
@@ -68,11 +71,11 @@ final class LossOperation implements ReplicaOperation {
       plan = planner.get();
     }
     if (report == null) {
-      if (!plan.survey.advanceSurvey()) {
-        return "the survey of the affected ranges has not finished yet";
+      if (!plan.assessment.advanceAssessment()) {
+        return "the assessment of the affected ranges has not finished yet";
       }
-      String waitReason = plan.emptySurveyWaitReason;
-      if (waitReason != null && plan.survey.getRanges().isEmpty()) {
+      String waitReason = plan.emptyAssessmentWaitReason;
+      if (waitReason != null && plan.assessment.getRanges().isEmpty()) {
         plan = null;
         return waitReason;
       }

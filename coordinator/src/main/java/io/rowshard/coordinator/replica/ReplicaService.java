@@ -290,8 +290,8 @@ public final class ReplicaService {
                 log ->
                     FileReferences.listFiles(log.record.getManifest()).stream().anyMatch(isAtRisk))
             .toList();
-    LossSurvey survey =
-        new LossSurvey(
+    LossAssessment assessment =
+        new LossAssessment(
             metadata,
             logs,
             isAtRisk,
@@ -301,8 +301,8 @@ public final class ReplicaService {
                         log ->
                             LossWindows.findUnrecordedTail(getManifest(log), isAtRisk).stream()));
     return new LossOperation.Plan(
-        survey,
-        /* emptySurveyWaitReason= */ null,
+        assessment,
+        /* emptyAssessmentWaitReason= */ null,
         () -> {
           if (lacksAssertion(command, needsStoppedMachines)) {
             throw new RpcException(
@@ -310,7 +310,7 @@ public final class ReplicaService {
                 "the silent servers may be a majority that is only cut off, and whose writes would be lost; stop their machines, and confirm that with --machines-are-stopped");
           }
           LossReport report =
-              survey
+              assessment
                   .buildReport(clusterTime.get().getLatestMillis(), LongSet.of())
                   .setReplicaCount(
                       declarations.values().stream().mapToInt(LossDeclaration::replicaCount).sum())
@@ -366,8 +366,8 @@ public final class ReplicaService {
             .map(recovery -> requireNonNull(metadata.getLog(recovery.getLogId())))
             .toList();
     LongSet segmentIds = listSegmentsAtRisk(logs);
-    LossSurvey survey =
-        new LossSurvey(
+    LossAssessment assessment =
+        new LossAssessment(
             metadata,
             logs,
             auditor::isLost,
@@ -376,13 +376,13 @@ public final class ReplicaService {
     // Only an empty report waits for such a log, because its ranges may be unable to open until
     // another loss is accepted.
     return new LossOperation.Plan(
-        survey,
+        assessment,
         command.hasFingerprint() || undecidedLogs.isEmpty()
             ? null
             : describeUndecidedRecovery(undecidedLogs.get(0)),
         () -> {
           LossReport report =
-              survey
+              assessment
                   .buildReport(clusterTime.get().getLatestMillis(), segmentIds)
                   .setUndecidedLogCount(undecidedLogs.size())
                   .build();
@@ -393,7 +393,7 @@ public final class ReplicaService {
                   Code.INVALID_ARGUMENT,
                   "the lost logs and runs are no longer those of the report; review a new one");
             }
-            recorder.acceptLoss(survey, segmentIds, report, nowMillis);
+            recorder.acceptLoss(assessment, segmentIds, report, nowMillis);
           }
           return report;
         });

@@ -114,7 +114,7 @@ final class UnfencedLogs {
   }
 
   /**
-   * Returns whether declaring {@code servers} lost gives up a log whose lease a silent majority can
+   * Returns whether declaring {@code servers} lost abandons a log whose lease a silent majority can
    * renew forever. Only an operator can know that those servers have stopped.
    */
   boolean needsStoppedMachines(Set<Server> servers) {

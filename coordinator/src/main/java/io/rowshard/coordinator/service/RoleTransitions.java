@@ -70,7 +70,7 @@ final class RoleTransitions {
     }
   }
 
-  /** A standby that has given up a switchover never resumes it, but starts one with a new token. */
+  /** A standby that has aborted a switchover never resumes it, but starts one with a new token. */
   private static void followStandby(
       Replication.Builder own, Replication standby, IntSupplier lastLossNumber) {
     if (standby.getRole() == Role.SWITCHING) {

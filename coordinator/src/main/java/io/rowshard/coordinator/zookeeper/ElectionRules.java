@@ -82,7 +82,8 @@ record ElectionRules(
    * Returns why this member must not accept {@code vote} as the result of an election, or null if
    * it may. Its own state counts as evidence only if {@code isSynchronized}.
    */
-  @Nullable String findObjection(Vote vote, boolean othersFormQuorum, boolean isSynchronized) {
+  @Nullable String findRejectionReason(
+      Vote vote, boolean othersFormQuorum, boolean isSynchronized) {
     MemberSummary candidate = summaries.get(vote.getId());
     if (candidate == null) {
       return "it has not described its metadata";
@@ -109,8 +110,10 @@ record ElectionRules(
         && summaries.values().stream().anyMatch(MemberSummary::getDamaged)) {
       return "it has no usable metadata, and a coordinator has damaged metadata";
     }
-    String objection = findUnqueriedServer();
-    return objection != null || othersFormQuorum ? objection : findMissingEvidence(candidate);
+    String rejectionReason = findUnqueriedServer();
+    return rejectionReason != null || othersFormQuorum
+        ? rejectionReason
+        : findMissingEvidence(candidate);
   }
 
   private @Nullable String findUnqueriedServer() {

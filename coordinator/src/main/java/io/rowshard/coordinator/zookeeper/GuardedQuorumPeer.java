@@ -146,11 +146,11 @@ final class GuardedQuorumPeer extends QuorumPeer {
     }
     ElectionStatus.Builder status = ElectionStatus.newBuilder().setDelayReason(NO_QUORUM);
     if (getElectionAlg() instanceof GuardedElection election) {
-      ServerSurvey survey = election.survey;
-      survey.declareServersLost(lostServers);
+      MetadataVersionPoller poller = election.poller;
+      poller.declareServersLost(lostServers);
       status.setDelayReason(election.delayReason);
       if (!database.isSynchronized()) {
-        status.addAllSilentServers(survey.listSilentServers()).putAllRacks(survey.collectRacks());
+        status.addAllSilentServers(poller.listSilentServers()).putAllRacks(poller.collectRacks());
       }
     }
     return status.build();
@@ -390,8 +390,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
   /** Every decision of ZooKeeper's election passes through the methods overridden here. */
   private final class GuardedElection extends FastLeaderElection {
     private final ElectionConnectionMonitor connectionMonitor;
-    private volatile ServerSurvey survey = createSurvey();
-    private ServerVersions roundEvidence = survey.getEvidence();
+    private volatile MetadataVersionPoller poller = createPoller();
+    private ServerVersions roundEvidence = poller.getEvidence();
     private volatile String delayReason = NO_QUORUM;
 
     GuardedElection(ElectionTransport transport) {
@@ -418,8 +418,8 @@ final class GuardedQuorumPeer extends QuorumPeer {
       }
       summary = database.readSummary().toBuilder().setIsolatedEpoch(isolatedEpoch).build();
       connectionMonitor.recordElectionStart();
-      survey = createSurvey();
-      try (ServerSurvey current = survey) {
+      poller = createPoller();
+      try (MetadataVersionPoller current = poller) {
         if (!database.isSynchronized()) {
           current.start();
         }
@@ -435,7 +435,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
 
     private @Nullable Vote runRounds() throws InterruptedException {
       while (true) {
-        roundEvidence = survey.getEvidence();
+        roundEvidence = poller.getEvidence();
         try {
           return super.lookForLeader();
         } catch (AbandonedCandidateException e) {
@@ -451,30 +451,30 @@ final class GuardedQuorumPeer extends QuorumPeer {
       return attemptNanos + MILLISECONDS.toNanos((long) FORMER_LEADER_DELAY_TICKS * getTickTime());
     }
 
-    private void scheduleTimers(ServerSurvey electionSurvey, long formerLeaderDelayNanos) {
-      scheduleWarning(electionSurvey);
+    private void scheduleTimers(MetadataVersionPoller electionPoller, long formerLeaderDelayNanos) {
+      scheduleWarning(electionPoller);
       loop.schedule(
           formerLeaderDelayNanos,
           () -> {
-            if (!electionSurvey.isClosed()) {
+            if (!electionPoller.isClosed()) {
               formerLeaderId = NO_MEMBER;
             }
           });
     }
 
-    private void scheduleWarning(ServerSurvey electionSurvey) {
+    private void scheduleWarning(MetadataVersionPoller electionPoller) {
       loop.schedule(
           WARNING_INTERVAL_NANOS,
           () -> {
-            if (!electionSurvey.isClosed()) {
+            if (!electionPoller.isClosed()) {
               LOG.warn("Waiting for a quorum: {}", delayReason);
-              scheduleWarning(electionSurvey);
+              scheduleWarning(electionPoller);
             }
           });
     }
 
-    private ServerSurvey createSurvey() {
-      return new ServerSurvey(
+    private MetadataVersionPoller createPoller() {
+      return new MetadataVersionPoller(
           loop,
           network,
           summary.getClusterId(),
@@ -494,7 +494,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
     }
 
     private ElectionRules createRules() {
-      return createRules(survey.getEvidence());
+      return createRules(poller.getEvidence());
     }
 
     private ElectionRules createRules(ServerVersions evidence) {
@@ -541,14 +541,14 @@ final class GuardedQuorumPeer extends QuorumPeer {
       }
       Map<Long, Vote> otherVotes = Maps.filterKeys(votes, voterId -> voterId != getMyId());
       boolean othersFormQuorum = super.getVoteTracker(otherVotes, candidate).hasAllQuorums();
-      String objection =
-          rules.findObjection(candidate, othersFormQuorum, database.isSynchronized());
+      String rejectionReason =
+          rules.findRejectionReason(candidate, othersFormQuorum, database.isSynchronized());
       delayReason =
-          objection == null
+          rejectionReason == null
               ? NO_QUORUM
               : "the coordinator with index=%d cannot be elected, because %s"
-                  .formatted(candidate.getId() - 1, objection);
-      return super.getVoteTracker(objection == null ? votes : Map.of(), candidate);
+                  .formatted(candidate.getId() - 1, rejectionReason);
+      return super.getVoteTracker(rejectionReason == null ? votes : Map.of(), candidate);
     }
   }
 }

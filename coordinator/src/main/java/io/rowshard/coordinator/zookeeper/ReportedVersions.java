@@ -7,8 +7,8 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * The metadata versions that servers have sent in their requests since this process started. Old
- * metadata does not name the servers that joined later, so no {@link ServerSurvey} can query them.
- * Thread-safe.
+ * metadata does not name the servers that joined later, so no {@link MetadataVersionPoller} can
+ * query them. Thread-safe.
  */
 final class ReportedVersions {
   /** By cluster ID and epoch. A version implies the lower ones of its own epoch only. */

@@ -19,10 +19,10 @@ public final class ClockProblems {
           "no majority of the %d machines agrees on the time (%d respond), or no majority of the servers' machines does, so expiry can lag and ranges may not open"
               .formatted(clocks.getMachineCount(), clocks.getRespondingMachineCount()));
     }
-    if (clocks.getSetbackMillis() > 0) {
+    if (clocks.getBackwardStepMillis() > 0) {
       problems.add(
           "most clocks are %s behind a time that they had reached, so ranges can refuse writes for that long"
-              .formatted(formatMillis(clocks.getSetbackMillis())));
+              .formatted(formatMillis(clocks.getBackwardStepMillis())));
     }
     if (clocks.getRejectedStepMillis() > 0) {
       problems.add(

@@ -71,7 +71,7 @@ public final class Topology {
     return server.getLive() && !isLeaving(server);
   }
 
-  /** Returns whether a server must give up its files. */
+  /** Returns whether a server must transfer its files. */
   public static boolean isLeaving(ServerInfo server) {
     return server.getState() == State.DECOMMISSIONING || server.getState() == State.DECOMMISSIONED;
   }

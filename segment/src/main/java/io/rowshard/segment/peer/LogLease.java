@@ -28,9 +28,9 @@ import org.slf4j.LoggerFactory;
  * Limits for how long the local log acknowledges without evidence that it is open. A fence stops an
  * evicted owner at once, but a recovery omits it if all holders of a segment are declared lost.
  *
- * <p>The active coordinator renews the lease. In its absence, <em>witnesses</em> on other machines
+ * <p>The active coordinator renews the lease. In its absence, <em>grantors</em> on other machines
  * do: with the local one, they must be a majority of the machines, and know of no revocation.
- * {@link LogLeases} has the invariant. In a large cluster, a few {@linkplain LeaseWitness relays}
+ * {@link LogLeases} has the invariant. In a large cluster, a few {@linkplain LeaseGrantor relays}
  * collect their confirmations for all owners.
  */
 public final class LogLease {
@@ -46,10 +46,10 @@ public final class LogLease {
   /** Relays are asked once this much of the lease remains, which is after a normal election. */
   private static final long RELAY_REMAINDER_NANOS = DURATION_NANOS * 2 / 3;
 
-  /** If no relay has renewed the lease when this much remains, the owner asks each witness. */
+  /** If no relay has renewed the lease when this much remains, the owner asks each grantor. */
   private static final long FALLBACK_REMAINDER_NANOS = DURATION_NANOS / 3;
 
-  private static final class Witness {
+  private static final class Grantor {
     long expiryNanos = Long.MIN_VALUE;
     boolean isCallPending;
     boolean isRelayCallPending;
@@ -64,7 +64,7 @@ public final class LogLease {
   private final Peers peers;
   private final ClusterMap map;
   private final FeatureGate features;
-  private final Int2ObjectMap<Witness> witnessesByServerId = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Grantor> grantorsByServerId = new Int2ObjectOpenHashMap<>();
   private final List<Runnable> renewalListeners = new ArrayList<>();
 
   /** No coordinator can close a log of a process that has never called one. */
@@ -105,7 +105,7 @@ public final class LogLease {
     }
   }
 
-  /** Asks the relays or the witnesses if the lease needs a renewal. Call this periodically. */
+  /** Asks the relays or the grantors if the lease needs a renewal. Call this periodically. */
   public void requestConfirmations(int localServerId) {
     long nowNanos = context.getNowNanos();
     ServerInfo local = map.getServer(localServerId);
@@ -120,26 +120,26 @@ public final class LogLease {
     }
     long minExpiryNanos = nowNanos + DURATION_NANOS / 2;
     if (expiryNanos <= (usesRelays ? nowNanos + FALLBACK_REMAINDER_NANOS : minExpiryNanos)) {
-      askWitnesses(local, nowNanos, minExpiryNanos);
+      askGrantors(local, nowNanos, minExpiryNanos);
     }
   }
 
-  private void askWitnesses(ServerInfo local, long nowNanos, long minExpiryNanos) {
-    for (int serverId : Iterables.concat(chooseWitnessIds(local))) {
-      Witness witness = getWitness(serverId);
-      if (!witness.isCallPending && witness.expiryNanos <= minExpiryNanos) {
-        witness.isCallPending = true;
+  private void askGrantors(ServerInfo local, long nowNanos, long minExpiryNanos) {
+    for (int serverId : Iterables.concat(chooseGrantorIds(local))) {
+      Grantor grantor = getGrantor(serverId);
+      if (!grantor.isCallPending && grantor.expiryNanos <= minExpiryNanos) {
+        grantor.isCallPending = true;
         peers.call(
             serverId,
             Peers.Traffic.INTERACTIVE,
             SegmentMethods.CONFIRM_MEMBERSHIP,
             local,
             confirmed -> {
-              witness.isCallPending = false;
-              witness.confirmUntil(nowNanos + DURATION_NANOS);
-              extendUntil(computeQuorumExpiryNanos(chooseWitnessIds(local)));
+              grantor.isCallPending = false;
+              grantor.confirmUntil(nowNanos + DURATION_NANOS);
+              extendUntil(computeQuorumExpiryNanos(chooseGrantorIds(local)));
             },
-            failure -> witness.isCallPending = false);
+            failure -> grantor.isCallPending = false);
       }
     }
   }
@@ -147,7 +147,7 @@ public final class LogLease {
   private void askRelays(ServerInfo local, long nowNanos) {
     nextRelayNanos = nowNanos + RELAY_INTERVAL_NANOS;
     for (int serverId : chooseRelayIds(nowNanos)) {
-      Witness relay = getWitness(serverId);
+      Grantor relay = getGrantor(serverId);
       if (!relay.isRelayCallPending) {
         relay.isRelayCallPending = true;
         peers.call(
@@ -158,7 +158,7 @@ public final class LogLease {
             confirmations -> {
               relay.isRelayCallPending = false;
               applyConfirmations(confirmations, nowNanos);
-              extendUntil(computeQuorumExpiryNanos(chooseWitnessIds(local)));
+              extendUntil(computeQuorumExpiryNanos(chooseGrantorIds(local)));
             },
             failure -> {
               relay.isRelayCallPending = false;
@@ -173,7 +173,7 @@ public final class LogLease {
         Math.min(confirmations.getServerIdsCount(), confirmations.getRemainingMillisCount());
     for (int index = 0; index < count; index++) {
       long remainingNanos = MILLISECONDS.toNanos(confirmations.getRemainingMillis(index));
-      getWitness(confirmations.getServerIds(index))
+      getGrantor(confirmations.getServerIds(index))
           .confirmUntil(requestNanos + Math.min(remainingNanos, DURATION_NANOS));
     }
   }
@@ -185,7 +185,7 @@ public final class LogLease {
             .filter(
                 server ->
                     server.getLive()
-                        && getWitness(server.getServerId()).relayRetryNanos <= nowNanos)
+                        && getGrantor(server.getServerId()).relayRetryNanos <= nowNanos)
             .toList();
     Set<String> racks = new HashSet<>();
     return Stream.concat(
@@ -200,7 +200,7 @@ public final class LogLease {
    * Returns the servers of each other machine. A sample would not do, because its majority can lie
    * in a minority partition.
    */
-  private List<List<Integer>> chooseWitnessIds(ServerInfo local) {
+  private List<List<Integer>> chooseGrantorIds(ServerInfo local) {
     Map<String, List<Integer>> serverIdsByMachine =
         map.getServers().stream()
             .filter(LogLeases::isMember)
@@ -213,19 +213,19 @@ public final class LogLease {
     return List.copyOf(serverIdsByMachine.values());
   }
 
-  private long computeQuorumExpiryNanos(List<List<Integer>> witnessIds) {
-    int maxSilentCount = witnessIds.size() / 2;
-    return witnessIds.stream()
+  private long computeQuorumExpiryNanos(List<List<Integer>> grantorIds) {
+    int maxSilentCount = grantorIds.size() / 2;
+    return grantorIds.stream()
         .mapToLong(
             serverIds ->
-                serverIds.stream().mapToLong(id -> getWitness(id).expiryNanos).max().orElseThrow())
+                serverIds.stream().mapToLong(id -> getGrantor(id).expiryNanos).max().orElseThrow())
         .sorted()
         .skip(maxSilentCount)
         .findFirst()
         .orElse(Long.MIN_VALUE);
   }
 
-  private Witness getWitness(int serverId) {
-    return witnessesByServerId.computeIfAbsent(serverId, unused -> new Witness());
+  private Grantor getGrantor(int serverId) {
+    return grantorsByServerId.computeIfAbsent(serverId, unused -> new Grantor());
   }
 }

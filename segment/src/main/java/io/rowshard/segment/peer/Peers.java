@@ -39,7 +39,7 @@ public final class Peers {
     BULK
   }
 
-  /** Serves one method. It borrows the request's buffer, and gives up the response's. */
+  /** Serves one method. It borrows the request's buffer, and transfers the response's. */
   public interface Handler<Q, R> {
     CompletableFuture<R> handle(Q request) throws IOException;
   }

@@ -279,7 +279,7 @@ public final class Placement {
     return penalty;
   }
 
-  /** Returns whether the process of any replica has ended, or must give up its files. */
+  /** Returns whether the process of any replica has ended, or must transfer its files. */
   public boolean hasLostReplica(List<SegmentReplica> replicas) {
     for (SegmentReplica replica : replicas) {
       ServerInfo server = map.getServer(replica.getServerId());

@@ -76,7 +76,7 @@ public final class SegmentMethods {
           ChangedServersRequest.parser(),
           Codec.of(ChangedServers.parser()));
 
-  /** As {@link #CONFIRM_MEMBERSHIP}, for all witnesses that have recently answered the callee. */
+  /** As {@link #CONFIRM_MEMBERSHIP}, for all grantors that have recently answered the callee. */
   public static final Method<ServerInfo, RelayedConfirmations> RELAY_CONFIRMATIONS =
       defineMethod(
           95, "RelayConfirmations", ServerInfo.parser(), Codec.of(RelayedConfirmations.parser()));

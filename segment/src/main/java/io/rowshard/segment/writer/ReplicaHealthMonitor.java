@@ -155,7 +155,7 @@ final class ReplicaHealthMonitor {
         || placement.canImprovePlacement(Replicas.listServerIds(segment.getReplicasList()));
   }
 
-  /** Returns whether a replica is damaged, or its process has ended or must give up its files. */
+  /** Returns whether a replica is damaged, or its process has ended or must transfer its files. */
   boolean isDegraded(SegmentInfo segment) {
     return placement.hasLostReplica(segment.getReplicasList())
         || segment.getReplicasList().stream()

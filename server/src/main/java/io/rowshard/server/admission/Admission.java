@@ -31,7 +31,7 @@ public final class Admission {
    */
   static final int READ_SLOT_COUNT = 32;
 
-  /** A slower read gives up its slot, so that an unreachable run does not block other reads. */
+  /** A slower read releases its slot, so that an unreachable run does not block other reads. */
   static final long READ_SLOT_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
   /** How often throttled flows try again, and unread responses are measured. */

@@ -158,13 +158,13 @@ public final class ClientAccount {
     return readBytesPerWindow > 0 && isSlowToRead(unreadBytes) ? unreadBytes : 0;
   }
 
-  /** Closes the connection if memory is scarce and the client has stopped reading. */
+  /** Closes the connection if memory is low and the client has stopped reading. */
   void enforceReadTimeout(long nowNanos) {
     long readOffset = peer.getTransmittedBytes();
     if (readOffset >= dueOffset) {
       dueOffset = Math.min(peer.getSentBytes(), readOffset + MIN_TRACKED_BYTES);
       readDeadlineNanos = nowNanos + READ_TIMEOUT_NANOS;
-    } else if (nowNanos >= readDeadlineNanos && budget.responses().isScarce()) {
+    } else if (nowNanos >= readDeadlineNanos && budget.responses().isUnderPressure()) {
       peer.close();
     }
   }

@@ -3,7 +3,7 @@ package io.rowshard.server.range;
 import com.google.protobuf.ByteString;
 import java.util.List;
 
-/** Why an owner gives up a range. */
+/** Why an owner releases a range. */
 public sealed interface Release {
   /** The coordinator assigns it again. */
   record Move() implements Release {}

@@ -17,9 +17,9 @@ import java.util.function.LongSupplier;
 /**
  * Shares the session pool among high-water marks, outcomes, and the ranges being restored.
  *
- * <p>A mark is never evicted, since its loss could apply a mutation twice. When memory is needed,
- * marks beyond half of the pool are spilled to checkpoints. Outcomes get the other half, and are
- * evicted when their memory is needed, so that no client can lock out another.
+ * <p>A high-water mark is never evicted, since its loss could apply a mutation twice. When memory
+ * is needed, marks beyond half of the pool are spilled to checkpoints. Outcomes get the other half,
+ * and are evicted when their memory is needed, so that no client can lock out another.
  */
 public final class SessionMemory {
   /** A table may double, which takes twice its size, and must then leave as much free. */

@@ -25,7 +25,7 @@ import java.util.List;
  * Drops the outcomes that a client acknowledges outside a batch, or the session that it releases,
  * in all open ranges. Each drop is logged, or a recovery would restore state that no client
  * acknowledges again. A range can log nothing while its marks are spilled or the cluster is full.
- * It then keeps the mark, and drops the outcomes only from the heap.
+ * It then keeps the high-water mark, and drops the outcomes only from the heap.
  */
 public final class AcknowledgementProcessor {
   static final long NO_ROWS = 0;

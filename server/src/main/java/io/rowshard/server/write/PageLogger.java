@@ -28,7 +28,7 @@ public final class PageLogger {
 
   /**
    * A page waits for its range's flush, because its state cannot be applied with a later page. It
-   * gives up after this time without progress, because the pages of other ranges wait behind it.
+   * aborts after this time without progress, because the pages of other ranges wait behind it.
    */
   private static final long REFUSAL_TIMEOUT_NANOS = SECONDS.toNanos(1);
 

@@ -71,7 +71,7 @@ final class AdmissionTest {
   }
 
   @Test
-  void scarceMemoryDisconnectsOnlyTheClientsThatDoNotRead() {
+  void memoryPressureDisconnectsOnlyTheClientsThatDoNotRead() {
     List<FakePeer> peers = fillResponseMemory();
     FakePeer reader = peers.get(0);
     for (int round = 0; round < 4; round++) {
@@ -84,7 +84,7 @@ final class AdmissionTest {
   }
 
   @Test
-  void scarceMemoryDisconnectsNoClientThatReadsSlowly() {
+  void memoryPressureDisconnectsNoClientThatReadsSlowly() {
     List<FakePeer> peers = fillResponseMemory();
     for (int round = 0; round < 8; round++) {
       simulation.runFor(Duration.ofNanos(ClientAccount.READ_TIMEOUT_NANOS / 2));

@@ -252,7 +252,7 @@ final class FairSchedulerTest {
   }
 
   @Test
-  void readsThatWaitForIoGiveUpTheirSlots() {
+  void readsThatWaitForIoReleaseTheirSlots() {
     for (int index = 0; index < Admission.READ_SLOT_COUNT; index++) {
       admission.occupyReadSlot(new CompletableFuture<>());
     }

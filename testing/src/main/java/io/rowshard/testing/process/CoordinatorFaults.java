@@ -103,7 +103,7 @@ final class CoordinatorFaults {
 
   /**
    * Ends the wait of a joining server with the first request of {@code declare-lost}. The whole
-   * command would also give up the replicas of {@code witnesses}, which return later.
+   * command would also abandon the replicas of {@code witnesses}, which return later.
    */
   private static void admitWithoutWitness(
       TestCluster cluster, List<LocalNode> witnesses, LocalNode coordinator) {

@@ -84,12 +84,15 @@ final class ClockFaults {
     injectError(FaultType.WRONG_CLOCK, machine, error, duration);
   }
 
-  /** Runs {@code action} while the cluster time is {@code setback} behind. Runs the simulation. */
-  void runWithAllClocksBehind(Duration setback, Runnable action) {
+  /**
+   * Runs {@code action} while the cluster time is {@code backward step} behind. Runs the
+   * simulation.
+   */
+  void runWithAllClocksBehind(Duration backwardStep, Runnable action) {
     recorder.recordWrongClocks();
-    jumpAllClocks(setback.negated());
+    jumpAllClocks(backwardStep.negated());
     action.run();
-    jumpAllClocks(setback);
+    jumpAllClocks(backwardStep);
     if (!mayClusterTimeBeWrong) {
       recordCorrectClusterTime();
     }

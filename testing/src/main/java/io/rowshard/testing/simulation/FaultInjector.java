@@ -513,7 +513,7 @@ final class FaultInjector {
     }
   }
 
-  /** Witnesses ping over new connections, while the log keeps using its open ones. */
+  /** Indirect probers ping over new connections, while the log keeps using its open ones. */
   private void causeSuspicion(Node server, Duration duration) {
     server.getMachine().setDroppingConnectRequests(true);
     schedule.scheduleRepair(duration, () -> server.getMachine().setDroppingConnectRequests(false));

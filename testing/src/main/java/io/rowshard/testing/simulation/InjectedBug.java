@@ -20,7 +20,7 @@ enum InjectedBug {
   REPLY_BEFORE_COMMIT,
   NO_FENCE,
   APPEND_AFTER_FINAL_RECORD,
-  /** A relay of leases ignores which servers have changed in a witness's map. */
+  /** A relay of leases ignores which servers have changed in a grantor's map. */
   RELAY_IGNORES_REVOCATIONS,
   NO_FENCE_WAIT,
   FENCED_LSN_NOT_RECORDED,
@@ -202,7 +202,7 @@ enum InjectedBug {
       case NO_FENCE -> replaceBody("segment.replica.LogAppender", "fence", "{}");
       case APPEND_AFTER_FINAL_RECORD -> replaceBody("segment.replica.LogAppender", "stop", "{}");
       case RELAY_IGNORES_REVOCATIONS ->
-          replaceUses("segment.peer.LeaseWitness", "relayConfirmations", "contains", "$_ = false;");
+          replaceUses("segment.peer.LeaseGrantor", "relayConfirmations", "contains", "$_ = false;");
       case NO_FENCE_WAIT ->
           replaceUses("server.range.Range", "acceptsPendingRecords", "isFenced", "$_ = true;");
       case FENCED_LSN_NOT_RECORDED ->
@@ -319,7 +319,8 @@ enum InjectedBug {
       case NO_DEADLINE_CHECK ->
           prependCode("server.write.MutationApplier", "findRefusal", "$2 = true;");
       case SESSION_RELEASED_EARLY ->
-          replaceBody("client.internal.write.WriteLedger", "hasUnansweredAttempt", "return false;");
+          replaceBody(
+              "client.internal.write.PendingWriteTracker", "hasUnansweredAttempt", "return false;");
       case UNSLICED_TASKS ->
           replaceUses(
               "server.admission.FairScheduler",
@@ -339,7 +340,8 @@ enum InjectedBug {
               "session",
               "$_ = new java.util.UUID(loop.getRandom().nextLong(), 0L);");
       case UNKNOWN_REPORTED_AS_NOT_APPLIED ->
-          prependCode("client.internal.write.WriteLedger", "fail", "$1.unansweredCount = 0;");
+          prependCode(
+              "client.internal.write.PendingWriteTracker", "fail", "$1.unansweredCount = 0;");
       case RELEASE_WITHOUT_FLUSH ->
           replaceUses("server.lifecycle.RangeReleaser", "close", "flush", "$2.run();");
       case SPLIT_PARTS_WITHOUT_SESSIONS ->
@@ -541,7 +543,7 @@ enum InjectedBug {
             if (sendNanos < context.getNowNanos() - 100000000L) slowCount++;
           }
           if (slowCount >= %d) {
-            ledger.fail($1, io.rowshard.client.ErrorCode.BUFFER_FULL, "injected");
+            tracker.fail($1, io.rowshard.client.ErrorCode.BUFFER_FULL, "injected");
             return;
           }
         }

@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the cluster's status and compares it with the disks. Gives up the replicas that block a
- * recovery, but only those that really are lost.
+ * Reads the cluster's status and compares it with the disks. Declares lost the replicas that block
+ * a recovery, but only those that really are lost.
  */
 final class Operator {
   private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
@@ -63,8 +63,9 @@ final class Operator {
   }
 
   /**
-   * Gives up the lost replicas that recoveries wait for. No fault may be in progress: the command
-   * would also cover the intact replicas of a server that is down or has an unmounted directory.
+   * Declares lost the lost replicas that recoveries wait for. No fault may be in progress: the
+   * command would also cover the intact replicas of a server that is down or has an unmounted
+   * directory.
    */
   void unblockRecoveries() {
     CompletableFuture<ClusterStatus> status = admin.getClusterStatus();

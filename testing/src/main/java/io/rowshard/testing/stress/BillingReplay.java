@@ -56,21 +56,21 @@ final class BillingReplay {
     StressRun.runInParallel(CLIENT_COUNT, index -> storeCounters(clients.get(index), index));
     Waits.retryUntilSuccess("the table is flushed", () -> run.getAdmin().flushTable(TABLE));
 
-    CounterLedger ledger = new CounterLedger(run, COUNTER_COUNT);
+    CounterTracker tracker = new CounterTracker(run, COUNTER_COUNT);
     Map<String, Long> initialValues =
         ImmutableMap.copyOf(Maps.transformValues(METRICS, run::sumMetric));
     run.measureWithProbe(
         () -> {
           StressRun.runInParallel(
-              CLIENT_COUNT, index -> sendEvents(clients.get(index), index, ledger));
-          ledger.addFigures("");
+              CLIENT_COUNT, index -> sendEvents(clients.get(index), index, tracker));
+          tracker.addFigures("");
         });
     METRICS.forEach(
         (figure, metric) ->
             run.addFigure(figure, run.sumMetric(metric) - initialValues.getOrDefault(figure, 0L)));
 
     StressRun.runInParallel(
-        CLIENT_COUNT, index -> verifyCounters(run, clients.get(index), index, ledger));
+        CLIENT_COUNT, index -> verifyCounters(run, clients.get(index), index, tracker));
   }
 
   /** Sets each counter of this client's share to its index. */
@@ -90,19 +90,19 @@ final class BillingReplay {
     }
   }
 
-  private static void sendEvents(RowshardClient client, int clientIndex, CounterLedger ledger) {
+  private static void sendEvents(RowshardClient client, int clientIndex, CounterTracker tracker) {
     SplittableRandom random = new SplittableRandom(clientIndex);
     for (int eventIndex = 0; eventIndex < EVENTS_PER_CLIENT; eventIndex++) {
       int counterIndex = random.nextInt(COUNTER_COUNT);
       byte[] eventId = ("event-" + clientIndex + "-" + eventIndex).getBytes(US_ASCII);
       Increment increment =
           new Increment(TABLE, getRowKey(counterIndex)).add(COLUMN, 1).idempotencyKey(eventId);
-      ledger.trackIncrement(counterIndex, COLUMN, client.write(increment));
+      tracker.trackIncrement(counterIndex, COLUMN, client.write(increment));
     }
   }
 
   private static void verifyCounters(
-      StressRun run, RowshardClient client, int clientIndex, CounterLedger ledger) {
+      StressRun run, RowshardClient client, int clientIndex, CounterTracker tracker) {
     int index = clientIndex * COUNTERS_PER_CLIENT;
     int endIndex = index + COUNTERS_PER_CLIENT;
     try (RowScanner rows = client.scan(TABLE, getRowKey(index), getRowKey(endIndex))) {
@@ -110,7 +110,7 @@ final class BillingReplay {
         if (!Arrays.equals(row.getKey(), getRowKey(index))) {
           break;
         }
-        ledger.verifyCounter(index, index, row.getLong(COLUMN));
+        tracker.verifyCounter(index, index, row.getLong(COLUMN));
         index++;
       }
     }

@@ -40,7 +40,7 @@ final class ClusterOutage {
   private record Sample(long nanos, long cpuNanos, long requestCount) {}
 
   private final StressRun run;
-  private final RowLedger ledger;
+  private final RowTracker tracker;
   private final int rowsPerSecond;
   private final List<RowshardClient> clients = new ArrayList<>();
 
@@ -52,7 +52,7 @@ final class ClusterOutage {
   private ClusterOutage(StressRun run, int rangeCount, int rowsPerSecond) {
     this.run = run;
     this.rowsPerSecond = rowsPerSecond;
-    ledger = new RowLedger(run, rangeCount);
+    tracker = new RowTracker(run, rangeCount);
   }
 
   /** The fleet's ranges, connections and rate for each server, with the nodes down for 15 s. */
@@ -95,16 +95,16 @@ final class ClusterOutage {
         addRateFigures("down_", killed, restarted);
         addRateFigures("recovery_", restarted, opened);
         run.addFigure("outage_ms", NANOSECONDS.toMillis(opened.nanos() - killed.nanos()));
-        ledger.awaitOutcomes();
+        tracker.awaitOutcomes();
         addLatencyFigures(start, killed, opened);
       } finally {
         isStopped = true;
       }
     }
-    ledger.verifyRows();
+    tracker.verifyRows();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The ledger tracks the outcomes.
+  @SuppressWarnings("FutureReturnValueIgnored") // The tracker tracks the outcomes.
   private void issueWrites() {
     SplittableRandom random = new SplittableRandom(1);
     long startNanos = System.nanoTime();
@@ -119,7 +119,7 @@ final class ClusterOutage {
       // Clients join during the ramp, each at its full rate.
       double activeFraction =
           Math.min(1, 0.1 + (double) (scheduledNanos - startNanos) / RAMP.toNanos());
-      ledger
+      tracker
           .writeRow(clients.get(random.nextInt((int) (activeFraction * clients.size()))))
           .thenRun(
               () -> millis.recordValue(NANOSECONDS.toMillis(System.nanoTime() - scheduledNanos)));

@@ -30,13 +30,13 @@ final class CompoundWrites {
 
   private final StressRun run;
   private final List<RowshardClient> clients;
-  private final CounterLedger ledger;
+  private final CounterTracker tracker;
 
   private CompoundWrites(StressRun run) {
     this.run = run;
     run.createTable(TABLE, CLIENT_COUNT, /* rowsPerRange= */ 1);
     clients = run.connectClients(CLIENT_COUNT);
-    ledger = new CounterLedger(run, CLIENT_COUNT);
+    tracker = new CounterTracker(run, CLIENT_COUNT);
   }
 
   /** Each condition compares a cell of 9 MiB with one byte. */
@@ -110,13 +110,13 @@ final class CompoundWrites {
                   .add(new Increment(TABLE, rowKey).add(COUNTER_COLUMN, 1));
           stepAdder.accept(mutations, iterationIndex);
           CompletableFuture<WriteResult> write = clients.get(rowIndex).write(mutations);
-          ledger.trackIncrement(rowIndex, COUNTER_COLUMN, write);
+          tracker.trackIncrement(rowIndex, COUNTER_COLUMN, write);
           write.join();
         });
-    ledger.waitForOutcomes();
+    tracker.waitForOutcomes();
     for (int rowIndex = 0; rowIndex < CLIENT_COUNT; rowIndex++) {
       Row row = clients.get(rowIndex).get(TABLE, Ints.toByteArray(rowIndex)).orElseThrow();
-      ledger.verifyCounter(rowIndex, 0, row.getLong(COUNTER_COLUMN));
+      tracker.verifyCounter(rowIndex, 0, row.getLong(COUNTER_COLUMN));
     }
   }
 }

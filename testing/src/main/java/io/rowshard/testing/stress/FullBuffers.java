@@ -47,11 +47,11 @@ final class FullBuffers {
     writeThroughFault(run, fault, config, BULK_CLIENT_COUNT, Duration.ZERO);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The ledger tracks the outcomes.
+  @SuppressWarnings("FutureReturnValueIgnored") // The tracker tracks the outcomes.
   private static void writeThroughFault(
       StressRun run, Fault fault, ClientConfig.Builder config, int clientCount, Duration maxGap) {
     TestCluster cluster = run.getCluster();
-    RowLedger ledger = new RowLedger(run, RANGES_PER_SERVER * cluster.getServers().size());
+    RowTracker tracker = new RowTracker(run, RANGES_PER_SERVER * cluster.getServers().size());
     List<RowshardClient> clients =
         Stream.generate(() -> run.connectClient(config)).limit(clientCount).toList();
     AtomicBoolean isStopped = new AtomicBoolean();
@@ -62,7 +62,7 @@ final class FullBuffers {
           while (!isStopped.get()) {
             for (int i = 0; i < BURST_ROW_COUNT; i++) {
               long startNanos = System.nanoTime();
-              ledger.writeRow(clients.get(index));
+              tracker.writeRow(clients.get(index));
               maxBlockNanos.accumulate(System.nanoTime() - startNanos);
             }
             Waits.sleep(Duration.ofNanos(random.nextLong(maxGap.toNanos() + 1)));
@@ -74,7 +74,7 @@ final class FullBuffers {
     List<String> owners;
     try {
       Waits.sleep(PHASE);
-      owners = ledger.listOwners();
+      owners = tracker.listOwners();
       run.allowEviction();
       injectFault(cluster, target, fault);
       Waits.sleep(PHASE.dividedBy(2));
@@ -82,12 +82,12 @@ final class FullBuffers {
       isStopped.set(true);
     }
     load.join();
-    ledger.awaitOutcomes();
+    tracker.awaitOutcomes();
     run.addFigure(
         "failed_in_unaffected_ranges",
-        ledger.countFailedRows(index -> !owners.get(index).equals(cluster.getAddress(target))));
+        tracker.countFailedRows(index -> !owners.get(index).equals(cluster.getAddress(target))));
     run.addFigure("max_block_ms", NANOSECONDS.toMillis(maxBlockNanos.get()));
-    ledger.verifyRows();
+    tracker.verifyRows();
   }
 
   private static void injectFault(TestCluster cluster, LocalNode target, Fault fault) {

@@ -37,7 +37,7 @@ final class Probe {
   private final StressRun run;
   private final RowshardClient client;
   private final int rowCount;
-  private final CounterLedger ledger;
+  private final CounterTracker tracker;
   private final AtomicLongArray highestResults;
   private final Histogram writeNanos = new ConcurrentHistogram(2);
   private final Histogram getNanos = new ConcurrentHistogram(2);
@@ -50,7 +50,7 @@ final class Probe {
     this.run = run;
     client = run.connectClient(ClientConfig.builder().linger(LINGER));
     rowCount = RANGES_PER_SERVER * run.getCluster().getServers().size();
-    ledger = new CounterLedger(run, rowCount);
+    tracker = new CounterTracker(run, rowCount);
     highestResults = new AtomicLongArray(rowCount);
   }
 
@@ -84,7 +84,7 @@ final class Probe {
   private CompletableFuture<?> issueIncrement(int rowIndex) {
     CompletableFuture<WriteResult> write =
         client.write(new Increment(TABLE, Ints.toByteArray(rowIndex)).add(COLUMN, 1));
-    ledger.trackIncrement(rowIndex, COLUMN, write);
+    tracker.trackIncrement(rowIndex, COLUMN, write);
     return write.thenAccept(
         result -> highestResults.accumulateAndGet(rowIndex, result.getLong(COLUMN), Math::max));
   }
@@ -126,12 +126,12 @@ final class Probe {
   void stop() {
     isStopped = true;
     generator.join();
-    ledger.addFigures("probe_");
+    tracker.addFigures("probe_");
     run.addLatencyFigures("probe_", writeNanos);
     run.addLatencyFigures("probe_get_", getNanos);
     run.addFigure("probe_get_failed", failedGetCount.get());
     for (int index = 0; index < rowCount; index++) {
-      ledger.verifyCounter(index, 0, getValue(client.get(TABLE, Ints.toByteArray(index))));
+      tracker.verifyCounter(index, 0, getValue(client.get(TABLE, Ints.toByteArray(index))));
     }
   }
 }

@@ -23,26 +23,26 @@ final class ShortLivedClients {
     run.createTable(TABLE, /* rangeCount= */ 1, ROW_COUNT);
     List<String> columns =
         IntStream.range(0, Limits.MAX_EVALUATED_COLUMN_COUNT).mapToObj("%04x"::formatted).toList();
-    CounterLedger ledger = new CounterLedger(run, ROW_COUNT);
+    CounterTracker tracker = new CounterTracker(run, ROW_COUNT);
     ClosedLoop.measureWithProbe(
-        run, THREAD_COUNT, (threadIndex, iterationIndex) -> runJob(run, columns, ledger));
-    ledger.addFigures("");
+        run, THREAD_COUNT, (threadIndex, iterationIndex) -> runJob(run, columns, tracker));
+    tracker.addFigures("");
 
     RowshardClient client = run.connectClient();
     for (int index = 0; index < ROW_COUNT; index++) {
       Row row = client.get(TABLE, Ints.toByteArray(index)).orElseThrow();
       for (String column : columns) {
-        ledger.verifyCounter(index, 0, row.getLong(column));
+        tracker.verifyCounter(index, 0, row.getLong(column));
       }
     }
   }
 
-  private static void runJob(StressRun run, List<String> columns, CounterLedger ledger) {
+  private static void runJob(StressRun run, List<String> columns, CounterTracker tracker) {
     try (RowshardClient client = RowshardClient.connect(run.getCluster().getBootstrapServers())) {
       for (int index = 0; index < ROW_COUNT; index++) {
         Increment increment = new Increment(TABLE, Ints.toByteArray(index));
         columns.forEach(column -> increment.add(column, 1));
-        ledger.trackIncrement(index, columns.get(0), client.write(increment));
+        tracker.trackIncrement(index, columns.get(0), client.write(increment));
       }
     }
   }

@@ -38,22 +38,22 @@ final class WideCounterRow {
     }
     client.write(initialRow).join();
 
-    CounterLedger ledger = new CounterLedger(run, columnCount);
+    CounterTracker tracker = new CounterTracker(run, columnCount);
     run.measureWithProbe(
         () -> {
           for (int index : columnIndexes) {
             String column = getColumn(index);
-            ledger.trackIncrement(
+            tracker.trackIncrement(
                 index, column, client.write(new Increment(TABLE, ROW_KEY).add(column, 1)));
           }
-          ledger.addFigures("");
+          tracker.addFigures("");
         });
 
     Row row = client.get(TABLE, ROW_KEY).orElseThrow();
     for (int index = 0; index < columnCount; index++) {
       String column = getColumn(index);
       long value = row.getValue(column) == null ? 0 : row.getLong(column);
-      ledger.verifyCounter(index, getInitialValue(index), value);
+      tracker.verifyCounter(index, getInitialValue(index), value);
     }
   }
 

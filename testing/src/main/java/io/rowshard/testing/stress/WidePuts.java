@@ -23,7 +23,7 @@ final class WidePuts {
 
   private final StressRun run;
   private final List<RowshardClient> clients;
-  private final CounterLedger ledger;
+  private final CounterTracker tracker;
   private final List<byte[]> columns =
       IntStream.range(0, COLUMN_COUNT)
           .mapToObj(index -> Arrays.copyOfRange(Ints.toByteArray(index), 1, Integer.BYTES))
@@ -36,14 +36,14 @@ final class WidePuts {
   private WidePuts(StressRun run) {
     this.run = run;
     clients = run.connectClients(CLIENT_COUNT);
-    ledger = new CounterLedger(run, CLIENT_COUNT);
+    tracker = new CounterTracker(run, CLIENT_COUNT);
   }
 
   static void overwriteRows(StressRun run) {
     run.createTable(TABLE, CLIENT_COUNT, /* rowsPerRange= */ 1);
     WidePuts workload = new WidePuts(run);
     ClosedLoop.measureWithProbe(run, CLIENT_COUNT, workload::overwriteRow);
-    workload.ledger.waitForOutcomes();
+    workload.tracker.waitForOutcomes();
     StressRun.runInParallel(CLIENT_COUNT, workload::verifyRow);
   }
 
@@ -59,13 +59,13 @@ final class WidePuts {
 
     CompletableFuture<WriteResult> increment =
         client.write(new Increment(TABLE, rowKey).add(COUNTER_COLUMN, 1));
-    ledger.trackIncrement(clientIndex, COUNTER_COLUMN, increment);
+    tracker.trackIncrement(clientIndex, COUNTER_COLUMN, increment);
     increment.join();
   }
 
   private void verifyRow(int index) {
     Row row = clients.get(index).get(TABLE, Ints.toByteArray(index)).orElseThrow();
-    ledger.verifyCounter(index, 0, row.getLong(COUNTER_COLUMN));
+    tracker.verifyCounter(index, 0, row.getLong(COUNTER_COLUMN));
     if (IntStream.rangeClosed(lastSavedIterations[index], lastIssuedIterations[index])
         .noneMatch(iterationIndex -> hasWholePut(row, iterationIndex))) {
       run.reportWrongAnswer(

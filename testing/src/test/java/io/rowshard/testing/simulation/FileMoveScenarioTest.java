@@ -109,7 +109,7 @@ class FileMoveScenarioTest {
   }
 
   @Test
-  void growthOfOneRackRelievesOnlyThatRack() {
+  void growthOfOneRackOffloadsOnlyThatRack() {
     startCluster(List.of("a", "b", "c"));
     saveRows();
 
@@ -265,7 +265,7 @@ class FileMoveScenarioTest {
   }
 
   @Test
-  void fullDisksAreRelievedByNewServers() {
+  void fullDisksAreOffloadedByNewServers() {
     startCluster(FOUR_MACHINES);
     saveRows();
     List<Node> fullServers = List.copyOf(cluster.getServers());

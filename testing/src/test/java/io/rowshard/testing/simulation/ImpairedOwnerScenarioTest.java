@@ -82,7 +82,7 @@ final class ImpairedOwnerScenarioTest {
   @Test
   void rangeIsReadableIfOnlyItsOwnerCannotReachItsRun() {
     cutOwnerOffFromHolders();
-    // The owner has 60 s of failing reads in which to give up the range.
+    // The owner has 60 s of failing reads in which to release the range.
     for (int second = 0; second < 60; second++) {
       CompletableFuture<?> unused = scenario.client.get(TABLE, createKey(second));
       simulation.runFor(Duration.ofSeconds(1));

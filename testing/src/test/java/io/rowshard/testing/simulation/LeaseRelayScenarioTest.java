@@ -114,7 +114,7 @@ final class LeaseRelayScenarioTest {
     writeWithoutCoordinators();
   }
 
-  /** The relays and the owner keep the map from before the eviction, unlike most witnesses. */
+  /** The relays and the owner keep the map from before the eviction, unlike most grantors. */
   @Test
   void relayWithAnOldMapRenewsNoRevokedLease() {
     startCluster(ClusterVersion.LATEST);
@@ -140,7 +140,7 @@ final class LeaseRelayScenarioTest {
     assertThat(callFirstRelay(otherEntry).getServerIdsCount()).isEqualTo(SERVER_COUNT - 1);
   }
 
-  /** The relays hold fresh confirmations from all witnesses when the partition starts. */
+  /** The relays hold fresh confirmations from all grantors when the partition starts. */
   @Test
   void relaysInAMinorityRenewNoLeaseBeyondThePartitionsFirstTenSeconds() {
     startCluster(ClusterVersion.LATEST);
@@ -155,7 +155,7 @@ final class LeaseRelayScenarioTest {
     scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
   }
 
-  /** The relays keep their old maps, and reach both the owner and the other witnesses. */
+  /** The relays keep their old maps, and reach both the owner and the other grantors. */
   @Test
   void relaysThatBridgeAPartitionRenewNoLeaseAfterTheDeclaration() {
     startCluster(ClusterVersion.LATEST);

@@ -133,11 +133,11 @@ class LogLeaseScenarioTest {
   }
 
   @Test
-  void declarationOfTheHoldersWaitsWhileTheirWitnessesAreSilent() {
+  void declarationOfTheHoldersWaitsWhileTheirGrantorsAreSilent() {
     List<Node> others =
         scenario.cluster.getServers().stream().filter(node -> !holders.contains(node)).toList();
-    Node witness = others.get(0);
-    partitionServers(Stream.concat(holders.stream(), Stream.of(witness)).toList());
+    Node grantor = others.get(0);
+    partitionServers(Stream.concat(holders.stream(), Stream.of(grantor)).toList());
     String[] addresses =
         holders.stream().map(SimulatedCluster::getClientAddress).toArray(String[]::new);
     ClientCore operator =
@@ -148,7 +148,7 @@ class LogLeaseScenarioTest {
             ClientTuning.defaults());
 
     assertThatThrownBy(() -> simulation.await(operator.getAdmin().declareReplicasLost(addresses)))
-        .hasMessageContaining("[" + SimulatedCluster.getClientAddress(witness) + "] may renew");
+        .hasMessageContaining("[" + SimulatedCluster.getClientAddress(grantor) + "] may renew");
 
     scenario.save(Scenario.createPut("late"));
     scenario.network.heal();
@@ -157,68 +157,68 @@ class LogLeaseScenarioTest {
   }
 
   @Test
-  void restartedWitnessRenewsNoLease() {
+  void restartedGrantorRenewsNoLease() {
     partitionServers(holders);
     declareLost(holders);
-    Node witness = listOtherServers().get(0);
+    Node grantor = listOtherServers().get(0);
     scenario.network.heal();
-    partitionHoldersWith(witness);
-    witness.kill();
-    witness.start();
+    partitionHoldersWith(grantor);
+    grantor.kill();
+    grantor.start();
 
     scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
   }
 
   @Test
-  void earlierDeclarationsDoNotEndTheWaitForAWitness() {
+  void earlierDeclarationsDoNotEndTheWaitForAGrantor() {
     List<Node> added = addServers(2);
     added.forEach(Node::kill);
     simulation.runFor(Duration.ofSeconds(3));
     declareLost(added);
     simulation.runFor(Duration.ofSeconds(2));
-    Node witness = listOtherServers().get(0);
-    partitionHoldersWith(witness);
+    Node grantor = listOtherServers().get(0);
+    partitionHoldersWith(grantor);
 
-    assertDeclarationWaitsFor(witness);
+    assertDeclarationWaitsFor(grantor);
   }
 
   @Test
-  void addedServersDoNotEndTheWaitForAWitness() {
-    Node witness = listOtherServers().get(0);
-    partitionHoldersWith(witness);
+  void addedServersDoNotEndTheWaitForAGrantor() {
+    Node grantor = listOtherServers().get(0);
+    partitionHoldersWith(grantor);
     addServers(2);
 
-    assertDeclarationWaitsFor(witness);
+    assertDeclarationWaitsFor(grantor);
   }
 
   @Test
-  void decommissionDoesNotEndTheWaitForAWitness() {
-    Node witness = addServers(1).get(0);
-    scenario.network.isolate(witness.getMachine());
+  void decommissionDoesNotEndTheWaitForAGrantor() {
+    Node grantor = addServers(1).get(0);
+    scenario.network.isolate(grantor.getMachine());
     SimulatedMachine owner = scenario.getOwner().getMachine();
     discardWatches(owner);
     simulation.await(
-        scenario.getAdmin().decommissionServer(SimulatedCluster.getClientAddress(witness)));
+        scenario.getAdmin().decommissionServer(SimulatedCluster.getClientAddress(grantor)));
     scenario.network.heal();
-    partitionHoldersWith(witness);
+    partitionHoldersWith(grantor);
 
-    assertDeclarationWaitsFor(witness);
+    assertDeclarationWaitsFor(grantor);
   }
 
   @Test
-  void declarationWaitsForAResponsiveWitnessWithAnOldMap() {
-    Node witness = listOtherServers().get(0);
-    discardWatches(witness.getMachine());
-    addServers(1); // Completes the witness's pending watch.
+  void declarationWaitsForAResponsiveGrantorWithAnOldMap() {
+    Node grantor = listOtherServers().get(0);
+    discardWatches(grantor.getMachine());
+    addServers(1); // Completes the grantor's pending watch.
     partitionServers(holders);
 
-    assertDeclarationWaitsFor(witness);
+    assertDeclarationWaitsFor(grantor);
   }
 
   @Test
   void declarationDoesNotWaitForASilentMinority() {
-    Node witness = addServers(2).get(0);
-    partitionHoldersWith(witness);
+    Node grantor = addServers(2).get(0);
+    partitionHoldersWith(grantor);
 
     declareLost(holders);
 
@@ -415,9 +415,9 @@ class LogLeaseScenarioTest {
         .getAdmin();
   }
 
-  private void assertDeclarationWaitsFor(Node witness) {
+  private void assertDeclarationWaitsFor(Node grantor) {
     assertThatThrownBy(() -> declareLost(holders))
-        .hasMessageContaining("[" + SimulatedCluster.getClientAddress(witness) + "] may renew");
+        .hasMessageContaining("[" + SimulatedCluster.getClientAddress(grantor) + "] may renew");
   }
 
   private void discardWatches(SimulatedMachine machine) {
@@ -428,8 +428,8 @@ class LogLeaseScenarioTest {
                 : Verdict.DELIVER);
   }
 
-  private void partitionHoldersWith(Node witness) {
-    partitionServers(Stream.concat(holders.stream(), Stream.of(witness)).toList());
+  private void partitionHoldersWith(Node grantor) {
+    partitionServers(Stream.concat(holders.stream(), Stream.of(grantor)).toList());
   }
 
   private void partitionServers(List<Node> servers) {

@@ -177,11 +177,11 @@ class RetryScenarioTest {
         .isEqualTo(WriteStatus.NOT_APPLIED);
   }
 
-  /** The cluster time follows a forward step only if it ends a setback. */
+  /** The cluster time follows a forward step only if it ends a backward step. */
   private void setAllClocksBack() {
-    Duration setback = Scenario.DELIVERY_TIMEOUT.multipliedBy(2);
-    simulation.runFor(setback.multipliedBy(2)); // Keeps new deadlines above the range's floor.
-    jumpAllClocks(setback.negated());
+    Duration backwardStep = Scenario.DELIVERY_TIMEOUT.multipliedBy(2);
+    simulation.runFor(backwardStep.multipliedBy(2)); // Keeps new deadlines above the range's floor.
+    jumpAllClocks(backwardStep.negated());
     scenario.save(createPut("updates the client's estimate of the time"));
   }
 

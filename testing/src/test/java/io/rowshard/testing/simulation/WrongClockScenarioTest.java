@@ -252,7 +252,7 @@ final class WrongClockScenarioTest {
   /** As after a suspension, which stops the client's monotonic clock. */
   @Test
   void clientWhoseEstimateIsBehindSavesItsWritesInOrder() {
-    // The cluster time follows a forward step only if it ends a setback.
+    // The cluster time follows a forward step only if it ends a backward step.
     scenario.simulation.runFor(Duration.ofMinutes(2));
     jumpClocks(scenario.cluster.getNodes(), Duration.ofMinutes(-1));
     scenario.simulation.runFor(Duration.ofSeconds(3));

@@ -37,7 +37,7 @@ final class AcknowledgementSender {
   private static final long IDLE_NANOS = SECONDS.toNanos(2);
 
   private final ClientContext context;
-  private final WriteLedger ledger;
+  private final PendingWriteTracker tracker;
   private final UUID session;
   private final Collection<ServerQueue> servers;
 
@@ -51,9 +51,12 @@ final class AcknowledgementSender {
 
   /** {@code servers} is a live view. */
   AcknowledgementSender(
-      ClientContext context, WriteLedger ledger, UUID session, Collection<ServerQueue> servers) {
+      ClientContext context,
+      PendingWriteTracker tracker,
+      UUID session,
+      Collection<ServerQueue> servers) {
     this.context = context;
-    this.ledger = ledger;
+    this.tracker = tracker;
     this.session = session;
     this.servers = servers;
   }
@@ -97,10 +100,10 @@ final class AcknowledgementSender {
 
   /** Lists the pending writes as unknown, since any of them may be applied before this request. */
   private void acknowledgeFinishedWrites(ServerQueue server) {
-    List<Long> keptSequences = new ArrayList<>(ledger.listUnknownSequences());
+    List<Long> keptSequences = new ArrayList<>(tracker.listUnknownSequences());
     long lastSequence = highestSequence;
     int skippedCount = 0;
-    for (PendingWrite write = ledger.getOldest();
+    for (PendingWrite write = tracker.getOldest();
         write != null && write.sequence <= lastSequence;
         write = write.next) {
       if (++skippedCount > MAX_SKIPPED_WRITE_COUNT) {
@@ -119,7 +122,7 @@ final class AcknowledgementSender {
    */
   void close() {
     AcknowledgeRequest request =
-        createRequest(highestSequence).setReleasesSession(!ledger.hasUnansweredAttempt()).build();
+        createRequest(highestSequence).setReleasesSession(!tracker.hasUnansweredAttempt()).build();
     servers.stream()
         .filter(server -> server.hasSentWrites)
         .forEach(server -> sendRequest(server, request));
@@ -128,7 +131,7 @@ final class AcknowledgementSender {
   /** Acknowledges all outcomes of an idle client. Returns when to call again at the latest. */
   long acknowledgeIfIdle(long nowNanos) {
     idleStartNanos =
-        hasUnacknowledgedOutcomes && ledger.getOldest() == null
+        hasUnacknowledgedOutcomes && tracker.getOldest() == null
             ? Math.min(idleStartNanos, nowNanos + IDLE_NANOS)
             : Long.MAX_VALUE;
     if (nowNanos >= idleStartNanos) {
@@ -144,12 +147,12 @@ final class AcknowledgementSender {
     if (server.unacknowledgedBytes > 0) {
       server.unacknowledgedBytes = 0;
       AcknowledgeRequest.Builder request = createRequest(highestSequence);
-      ledger.addFlush(
+      tracker.addFlush(
           highestSequence,
           /* writer= */ null,
           () ->
               sendRequest(
-                  server, request.addAllUnknownSequences(ledger.listUnknownSequences()).build()));
+                  server, request.addAllUnknownSequences(tracker.listUnknownSequences()).build()));
     }
   }
 

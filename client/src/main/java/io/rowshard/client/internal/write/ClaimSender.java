@@ -29,7 +29,7 @@ final class ClaimSender {
 
   private final ClientContext context;
   private final Locator locator;
-  private final WriteLedger ledger;
+  private final PendingWriteTracker tracker;
   private final UUID session;
   private final StepTimer timer;
 
@@ -38,17 +38,17 @@ final class ClaimSender {
 
   private boolean isRunning;
 
-  ClaimSender(ClientContext context, Locator locator, WriteLedger ledger, UUID session) {
+  ClaimSender(ClientContext context, Locator locator, PendingWriteTracker tracker, UUID session) {
     this.context = context;
     this.locator = locator;
-    this.ledger = ledger;
+    this.tracker = tracker;
     this.session = session;
     timer = new StepTimer(context.loop(), this::renewClaims);
   }
 
   /** Starts the renewals if there is an unknown write. They end when all have expired. */
   void startRenewals() {
-    if (!isRunning && ledger.getUnknownWrites().iterator().hasNext()) {
+    if (!isRunning && tracker.getUnknownWrites().iterator().hasNext()) {
       isRunning = true;
       timer.runBy(context.getNowNanos());
     }
@@ -63,7 +63,7 @@ final class ClaimSender {
     long nowNanos = context.getNowNanos();
     Map<ServerQueue, Set<Long>> rangeIdsByServer = new LinkedHashMap<>();
     isRunning = false;
-    for (UnknownWrite unknown : ledger.getUnknownWrites()) {
+    for (UnknownWrite unknown : tracker.getUnknownWrites()) {
       if (unknown.expiryNanos > nowNanos) {
         isRunning = true;
         if (unknown.queue != null) {

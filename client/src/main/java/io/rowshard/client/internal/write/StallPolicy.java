@@ -84,7 +84,7 @@ final class StallPolicy {
 
   private final ClientContext context;
   private final WriteBuffer buffer;
-  private final WriteLedger ledger;
+  private final PendingWriteTracker tracker;
   private final boolean isEnabled;
   private final long stallTimeoutNanos;
 
@@ -99,10 +99,10 @@ final class StallPolicy {
   private long lastFullNanos = Long.MIN_VALUE;
   private long nextScanNanos;
 
-  StallPolicy(ClientContext context, WriteBuffer buffer, WriteLedger ledger) {
+  StallPolicy(ClientContext context, WriteBuffer buffer, PendingWriteTracker tracker) {
     this.context = context;
     this.buffer = buffer;
-    this.ledger = ledger;
+    this.tracker = tracker;
     isEnabled = context.overflowPolicy() == OverflowPolicy.FAIL_STALLED;
     stallTimeoutNanos = context.stallTimeoutNanos();
     long drainNanos = SECONDS.toNanos(context.bufferBytes()) / MIN_PROGRESS_BYTES;
@@ -154,7 +154,7 @@ final class StallPolicy {
 
   /** Records that {@code range} waits for {@code quota}, which is backpressure and no stall. */
   void recordThrottle(RangeQueue range, WriteQuota quota, long nowNanos) {
-    buffer.getTableBacklogs().recordThrottle(range.table, quota, ledger, nowNanos);
+    buffer.getTableBacklogs().recordThrottle(range.table, quota, tracker, nowNanos);
   }
 
   /**
@@ -199,7 +199,7 @@ final class StallPolicy {
 
   /** Marks the stalled ranges of a full buffer. Returns when to call again if it stays full. */
   long handleFullBuffer(Collection<ServerQueue> servers, long lastPauseEndNanos, long nowNanos) {
-    PendingWrite oldest = ledger.getOldest();
+    PendingWrite oldest = tracker.getOldest();
     if (!isEnabled || oldest == null) {
       return Long.MAX_VALUE;
     }
@@ -276,7 +276,7 @@ final class StallPolicy {
         rowCount++;
         PendingWrite write = share.writes.removeLast();
         if (share.contains(write) && write.unansweredCount == 0 && write.resolveTarget == null) {
-          ledger.fail(
+          tracker.fail(
               write,
               ErrorCode.BUFFER_FULL,
               "the range is stalled on server="

@@ -55,11 +55,11 @@ public final class TableBacklogs {
   }
 
   /** Records that a server lacks quota for {@code table}. The client's map may not have it yet. */
-  void recordThrottle(String table, WriteQuota quota, WriteLedger ledger, long nowNanos) {
-    putQuota(table, quota, ledger).recordThrottle(nowNanos);
+  void recordThrottle(String table, WriteQuota quota, PendingWriteTracker tracker, long nowNanos) {
+    putQuota(table, quota, tracker).recordThrottle(nowNanos);
   }
 
-  private TableBacklog putQuota(String table, WriteQuota quota, WriteLedger ledger) {
+  private TableBacklog putQuota(String table, WriteQuota quota, PendingWriteTracker tracker) {
     TableBacklog backlog = find(table);
     if (backlog != null) {
       backlog.setQuota(quota);
@@ -71,7 +71,7 @@ public final class TableBacklogs {
             .putAll(backlogsByTable)
             .put(table, backlog)
             .buildOrThrow();
-    for (PendingWrite write = ledger.getOldest(); write != null; write = write.next) {
+    for (PendingWrite write = tracker.getOldest(); write != null; write = write.next) {
       if (write.table.equals(table)) {
         backlog.addWrite(write);
       }
@@ -80,15 +80,15 @@ public final class TableBacklogs {
   }
 
   /** Unblocks the writers that have space. Returns when to call again at the latest. */
-  long updateLimits(LocationCache cache, WriteLedger ledger, long nowNanos) {
+  long updateLimits(LocationCache cache, PendingWriteTracker tracker, long nowNanos) {
     if (!cache.getQuotas().equals(mapQuotas)) {
-      cache.getQuotas().forEach((table, quota) -> putQuota(table, quota, ledger));
+      cache.getQuotas().forEach((table, quota) -> putQuota(table, quota, tracker));
     }
     mapQuotas = cache.getQuotas();
     if (!backlogsByTable.isEmpty()) {
       updateBacklogs(nowNanos);
     }
-    return firstMap.isDone() ? Long.MAX_VALUE : checkFirstMap(cache, ledger.getOldest(), nowNanos);
+    return firstMap.isDone() ? Long.MAX_VALUE : checkFirstMap(cache, tracker.getOldest(), nowNanos);
   }
 
   private long checkFirstMap(LocationCache cache, @Nullable PendingWrite oldest, long nowNanos) {

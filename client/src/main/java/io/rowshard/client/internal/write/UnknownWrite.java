@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnknownWrite {
   /** Identifies the client that made the write. */
-  public final WriteLedger ledger;
+  public final PendingWriteTracker tracker;
 
   final MutationType type;
   final byte[] key;
@@ -35,8 +35,8 @@ public final class UnknownWrite {
   /** The resolve in progress. A second one could acknowledge the outcome that the first reads. */
   @Nullable CompletableFuture<WriteStatus> resolution;
 
-  UnknownWrite(WriteLedger ledger, PendingWrite write, long expiryNanos) {
-    this.ledger = ledger;
+  UnknownWrite(PendingWriteTracker tracker, PendingWrite write, long expiryNanos) {
+    this.tracker = tracker;
     this.type = write.type;
     this.key = write.copyKey();
     this.sequence = write.sequence;

@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The write path: buffer, router, sender and ledger.
+ * The write path: buffer, router, sender and tracker.
  *
  * <p>Events (new writes, replies, timers, map and health changes) only update state and request a
  * step. One step serves all events of a loop iteration, and only a step routes rows and sends
@@ -29,7 +29,7 @@ public final class WritePipeline {
 
   private final ClientContext context;
   private final WriteBuffer buffer;
-  private final WriteLedger ledger;
+  private final PendingWriteTracker tracker;
   private final UUID session;
   private final Runnable stepTask = this::runStep;
 
@@ -54,7 +54,7 @@ public final class WritePipeline {
       FailureLog failureLog) {
     this.context = context;
     buffer = new WriteBuffer(context, stepTask);
-    ledger = new WriteLedger(context, dispatcher, failureLog, cluster.clock());
+    tracker = new PendingWriteTracker(context, dispatcher, failureLog, cluster.clock());
     RandomGenerator random = context.loop().getRandom();
     session = new UUID(random.nextLong(), random.nextLong());
     createStages(cluster, monitor);
@@ -69,7 +69,7 @@ public final class WritePipeline {
     isStepRequested = false;
     isClosed = false;
     PendingWrite unused = addBufferedWrites();
-    ledger.recover();
+    tracker.recover();
     createStages(cluster, newMonitor);
     router.restoreWrites();
     // Also if a defect ends every step, each write gets an outcome.
@@ -82,9 +82,10 @@ public final class WritePipeline {
     monitor = newMonitor;
     locator = cluster.locator();
     cache = cluster.cache();
-    stalls = new StallPolicy(context, buffer, ledger);
-    sender = new WriteSender(context, cluster, monitor, ledger, stalls, session, this::requestStep);
-    router = new WriteRouter(context, cluster, ledger, stalls, sender, this::requestStep);
+    stalls = new StallPolicy(context, buffer, tracker);
+    sender =
+        new WriteSender(context, cluster, monitor, tracker, stalls, session, this::requestStep);
+    router = new WriteRouter(context, cluster, tracker, stalls, sender, this::requestStep);
     timer = new StepTimer(context.loop(), this::requestStep);
   }
 
@@ -95,7 +96,7 @@ public final class WritePipeline {
 
   /** Returns whether this pipeline made {@code write}. Thread-safe. */
   public boolean isOwnerOf(UnknownWrite write) {
-    return write.ledger == ledger;
+    return write.tracker == tracker;
   }
 
   /**
@@ -105,7 +106,7 @@ public final class WritePipeline {
    * @param writer if set, only the outcomes of its writes are awaited
    */
   public void flush(long sequence, @Nullable WriterQueue writer, Runnable listener) {
-    ledger.addFlush(sequence, writer, listener);
+    tracker.addFlush(sequence, writer, listener);
     sender.endLingerThrough(buffer.getLastSequence());
     requestStep();
   }
@@ -129,14 +130,14 @@ public final class WritePipeline {
   /** Fails the pending writes with {@code reason}, and stops. The buffer must be closed. */
   public void close(String reason) {
     PendingWrite unused = addBufferedWrites();
-    for (PendingWrite write; (write = ledger.getOldest()) != null; ) {
-      ledger.fail(write, ErrorCode.TIMEOUT, reason + describeAttempts(write));
+    for (PendingWrite write; (write = tracker.getOldest()) != null; ) {
+      tracker.fail(write, ErrorCode.TIMEOUT, reason + describeAttempts(write));
     }
     isClosed = true;
-    buffer.release(ledger.takeReleasedBytes());
+    buffer.release(tracker.takeReleasedBytes());
     buffer.getTableBacklogs().close();
     sender.close();
-    ledger.finishFlushes();
+    tracker.finishFlushes();
     timer.close();
   }
 
@@ -150,17 +151,17 @@ public final class WritePipeline {
   private void runStep() {
     isStepRequested = false;
     if (isClosed) {
-      ledger.finishFlushes();
+      tracker.finishFlushes();
       return;
     }
     router.applyMapChanges();
     PendingWrite firstNewWrite = addBufferedWrites();
     for (PendingWrite write = firstNewWrite; write != null; write = write.next) {
-      ledger.indexCallerExpiry(write);
+      tracker.indexCallerExpiry(write);
       router.routeWrite(write);
     }
     long nowNanos = context.getNowNanos();
-    PendingWrite newest = ledger.getNewest();
+    PendingWrite newest = tracker.getNewest();
     TableBacklogs tableBacklogs = buffer.getTableBacklogs();
     boolean hasFullTable = tableBacklogs.hasFullBacklog();
     if ((buffer.wasFull() || hasFullTable) && newest != null) {
@@ -176,13 +177,13 @@ public final class WritePipeline {
       requestStep();
     }
     stalls.limitBacklogs(sender.getServers(), nowNanos);
-    timer.runBy(tableBacklogs.updateLimits(cache, ledger, nowNanos));
-    buffer.release(ledger.takeReleasedBytes());
+    timer.runBy(tableBacklogs.updateLimits(cache, tracker, nowNanos));
+    buffer.release(tracker.takeReleasedBytes());
     monitor.recordBufferChange(nowNanos);
     sender.sendDueRequests(nowNanos);
     timer.runBy(sender.acknowledgeIfIdle(nowNanos));
-    ledger.finishFlushes();
-    PendingWrite firstExpiring = ledger.findFirstExpiringWrite();
+    tracker.finishFlushes();
+    PendingWrite firstExpiring = tracker.findFirstExpiringWrite();
     if (firstExpiring != null) {
       timer.runBy(context.alignDeadline(getDeadlineNanos(firstExpiring)));
     }
@@ -201,12 +202,12 @@ public final class WritePipeline {
     buffer.endStep((sender.hasLingerTimer() || hasDrainTimer) && !stalls.isNearLimit());
   }
 
-  /** Moves the buffer's new writes to the ledger, and returns the first of them. */
+  /** Moves the buffer's new writes to the tracker, and returns the first of them. */
   private @Nullable PendingWrite addBufferedWrites() {
     PendingWrite first = buffer.drain();
     for (PendingWrite write = first, next; write != null; write = next) {
       next = write.next;
-      ledger.add(write);
+      tracker.add(write);
     }
     return first;
   }
@@ -215,7 +216,7 @@ public final class WritePipeline {
   private boolean expireWrites(long nowNanos) {
     int failureCount = 0;
     for (PendingWrite write;
-        (write = ledger.findFirstExpiringWrite()) != null
+        (write = tracker.findFirstExpiringWrite()) != null
             && getDeadlineNanos(write) <= nowNanos; ) {
       if (failureCount++ == MAX_FAILURES_PER_STEP) {
         return false;
@@ -225,9 +226,9 @@ public final class WritePipeline {
               ? "the deadline of its call"
               : context.describeDeliveryTimeout();
       String reason = "exceeded " + limit + describeAttempts(write);
-      ledger.fail(write, ErrorCode.TIMEOUT, reason);
+      tracker.fail(write, ErrorCode.TIMEOUT, reason);
     }
-    ledger.expireUnknownWrites(nowNanos);
+    tracker.expireUnknownWrites(nowNanos);
     return true;
   }
 

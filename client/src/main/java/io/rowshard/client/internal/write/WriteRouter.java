@@ -62,7 +62,7 @@ final class WriteRouter {
 
   private final ClientContext context;
   private final Locator locator;
-  private final WriteLedger ledger;
+  private final PendingWriteTracker tracker;
   private final StallPolicy stalls;
   private final WriteSender sender;
   private final Runnable stepRequester;
@@ -74,12 +74,12 @@ final class WriteRouter {
   WriteRouter(
       ClientContext context,
       Cluster cluster,
-      WriteLedger ledger,
+      PendingWriteTracker tracker,
       StallPolicy stalls,
       WriteSender sender,
       Runnable stepRequester) {
     this.context = context;
-    this.ledger = ledger;
+    this.tracker = tracker;
     this.stalls = stalls;
     this.sender = sender;
     this.stepRequester = stepRequester;
@@ -114,14 +114,14 @@ final class WriteRouter {
     }
   }
 
-  /** Takes over the writes of a recovered ledger. They wait for the routes of their tables. */
+  /** Takes over the writes of a recovered tracker. They wait for the routes of their tables. */
   void restoreWrites() {
-    for (UnknownWrite unknown : ledger.getUnknownWrites()) {
+    for (UnknownWrite unknown : tracker.getUnknownWrites()) {
       if (unknown.queue != null) {
         getRestoredQueue(unknown.queue.table, unknown.queue.tableId).addUnknownWrite(unknown);
       }
     }
-    for (PendingWrite write = ledger.getOldest(); write != null; write = write.next) {
+    for (PendingWrite write = tracker.getOldest(); write != null; write = write.next) {
       if (write.tableId == 0) {
         routeWrite(write);
       } else {
@@ -268,14 +268,14 @@ final class WriteRouter {
       boolean mayBeInDroppedTable =
           write.unansweredCount > 0 && !wasReplacedBy(routes, write.tableId, write.enqueueNanos);
       if (failure != null && code == ErrorCode.INCOMPATIBLE_CLUSTER) {
-        ledger.fail(write, code, String.valueOf(failure.getMessage()));
+        tracker.fail(write, code, String.valueOf(failure.getMessage()));
       } else if (!isSameTable && (mayBeInDroppedTable || write.resolveTarget != null)) {
-        ledger.fail(
+        tracker.fail(
             write,
             ErrorCode.TABLE_NOT_FOUND,
             "the table was dropped, or this client lost its last grant on it");
       } else if (failure != null && code != null && write.enqueueNanos <= lookup.startNanos) {
-        ledger.fail(write, code, String.valueOf(failure.getMessage()));
+        tracker.fail(write, code, String.valueOf(failure.getMessage()));
       } else {
         // A later write may follow the table's creation, so it gets a lookup of its own.
         routeWrite(write);

@@ -60,7 +60,7 @@ final class WriteSender {
       ClientContext context,
       Cluster cluster,
       HealthMonitor monitor,
-      WriteLedger ledger,
+      PendingWriteTracker tracker,
       StallPolicy stalls,
       UUID session,
       Runnable stepRequester) {
@@ -70,10 +70,10 @@ final class WriteSender {
     this.stalls = stalls;
     this.stepRequester = stepRequester;
     loop = context.loop();
-    outcomes = new OutcomeProcessor(context, cluster, ledger, stalls);
+    outcomes = new OutcomeProcessor(context, cluster, tracker, stalls);
     this.session = session;
-    acknowledgements = new AcknowledgementSender(context, ledger, session, servers.values());
-    claims = new ClaimSender(context, cluster.locator(), ledger, session);
+    acknowledgements = new AcknowledgementSender(context, tracker, session, servers.values());
+    claims = new ClaimSender(context, cluster.locator(), tracker, session);
   }
 
   /** Returns the queue of a server. That of ID 0, the owner of unassigned ranges, never sends. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriterQueue {
   @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
-  private final Queue<WriteLedger.FlushWait> flushes = new LinkedList<>();
+  private final Queue<PendingWriteTracker.FlushWait> flushes = new LinkedList<>();
 
   private @Nullable PendingWrite oldest;
   private @Nullable PendingWrite newest;
@@ -55,12 +55,12 @@ public final class WriterQueue {
   }
 
   /** All writes up to the sequence of {@code flush} must have been added. */
-  void addFlush(WriteLedger.FlushWait flush) {
+  void addFlush(PendingWriteTracker.FlushWait flush) {
     flushes.add(flush);
     finishFlushes();
   }
 
   void finishFlushes() {
-    WriteLedger.finishFlushes(flushes, oldest);
+    PendingWriteTracker.finishFlushes(flushes, oldest);
   }
 }

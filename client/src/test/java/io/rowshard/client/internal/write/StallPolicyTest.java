@@ -18,7 +18,7 @@ import org.opentest4j.MultipleFailuresError;
 class StallPolicyTest {
   private final WriteFixture fixture = new WriteFixture(OverflowPolicy.FAIL_STALLED);
   private final WriteBuffer buffer = new WriteBuffer(fixture.context, () -> {});
-  private final StallPolicy policy = new StallPolicy(fixture.context, buffer, fixture.ledger);
+  private final StallPolicy policy = new StallPolicy(fixture.context, buffer, fixture.tracker);
   private final ServerQueue server = fixture.createServer();
 
   @Test

@@ -29,14 +29,14 @@ class WriteDeadlineTest {
   @Test
   void laterUnknownWriteDoesNotExtendTheDeadline() {
     fixture.simulation.runFor(ofSeconds(20));
-    fixture.ledger.fail(sendHead(createRange()), ErrorCode.REFUSED, "scripted failure");
+    fixture.tracker.fail(sendHead(createRange()), ErrorCode.REFUSED, "scripted failure");
 
     assertThat(sendHead(range).deadlineMillis).isEqualTo(expectedDeadlineMillis);
   }
 
   @Test
-  void deadlineIsNotBelowThatOfAnEarlierUnknownWriteAfterAClockSetback() {
-    fixture.ledger.fail(sendHead(range), ErrorCode.REFUSED, "scripted failure");
+  void deadlineIsNotBelowThatOfAnEarlierUnknownWriteAfterAClockBackwardStep() {
+    fixture.tracker.fail(sendHead(range), ErrorCode.REFUSED, "scripted failure");
     fixture.simulation.runFor(ofSeconds(1));
     fixture.cluster.clock().addSample(expectedDeadlineMillis - 600_000, 0);
 
@@ -75,7 +75,7 @@ class WriteDeadlineTest {
 
   @Test
   void callersDeadlineIsNotBelowThatOfAnEarlierUnknownWrite() {
-    fixture.ledger.fail(sendHead(range), ErrorCode.REFUSED, "scripted failure");
+    fixture.tracker.fail(sendHead(range), ErrorCode.REFUSED, "scripted failure");
     RangeQueue later = createRange();
     later.getHead().callerExpiryNanos = later.getHead().enqueueNanos + ofSeconds(1).toNanos();
 

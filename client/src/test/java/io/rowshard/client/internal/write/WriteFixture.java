@@ -25,7 +25,7 @@ final class WriteFixture {
   final Simulation simulation = new Simulation(1);
   final ClientContext context;
   final Cluster cluster;
-  final WriteLedger ledger;
+  final PendingWriteTracker tracker;
   private final HealthMonitor monitor;
   private final FailureLog failureLog;
   private long lastSequence;
@@ -47,7 +47,7 @@ final class WriteFixture {
     monitor = new HealthMonitor(context, cluster);
     CallbackDispatcher dispatcher = new CallbackDispatcher(process, process);
     failureLog = new FailureLog(context.counters(), dispatcher, null);
-    ledger = new WriteLedger(context, dispatcher, failureLog, cluster.clock());
+    tracker = new PendingWriteTracker(context, dispatcher, failureLog, cluster.clock());
   }
 
   static PendingWrite createWrite() {
@@ -71,7 +71,7 @@ final class WriteFixture {
       write.batch = failureLog.getThreadOwner().getOpenBatch();
       write.sequence = ++lastSequence;
       write.enqueueNanos = context.getNowNanos();
-      ledger.add(write);
+      tracker.add(write);
       range.add(write);
       range.server.addWrite(range, write);
     }

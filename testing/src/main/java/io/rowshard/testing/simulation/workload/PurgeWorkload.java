@@ -153,7 +153,7 @@ public final class PurgeWorkload implements TableWorkload {
 
   @Override
   public boolean verifyTable(ClientCore client) {
-    // No purge succeeds until an operator has given up the disks of these servers.
+    // No purge succeeds until an operator has declared the disks of these servers lost.
     for (String address : destroyedServers.get()) {
       context
           .simulation()

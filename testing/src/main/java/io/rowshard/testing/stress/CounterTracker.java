@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Records the outcomes of increments by 1 to numbered counters, and verifies them. Thread-safe. */
-final class CounterLedger {
+final class CounterTracker {
   private final StressRun run;
   private final AtomicIntegerArray savedCounts;
   private final AtomicIntegerArray unknownCounts;
@@ -19,7 +19,7 @@ final class CounterLedger {
   private final AtomicLong savedCount = new AtomicLong();
   private final AtomicLong failedCount = new AtomicLong();
 
-  CounterLedger(StressRun run, int counterCount) {
+  CounterTracker(StressRun run, int counterCount) {
     this.run = run;
     savedCounts = new AtomicIntegerArray(counterCount);
     unknownCounts = new AtomicIntegerArray(counterCount);

@@ -32,7 +32,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the ranges that depend on certain logs and runs, a bounded number of them in each step. */
-final class LossSurvey {
+final class LossAssessment {
   /** Finds when the writes that a range may lose through a command were saved. */
   interface WindowFinder {
     /** {@code affectedLogs} is empty if only runs of {@code range} are affected. */
@@ -51,7 +51,7 @@ final class LossSurvey {
   private final Set<Range> rangesWithOnlyChangeFiles = new HashSet<>();
   private final LongSet runFileIds = new LongOpenHashSet();
 
-  LossSurvey(
+  LossAssessment(
       Metadata metadata,
       Collection<Log> logs,
       Predicate<FileInfo> runFilter,
@@ -64,8 +64,8 @@ final class LossSurvey {
         metadata.streamStoredTables().flatMap(table -> table.ranges.stream()).toList().iterator();
   }
 
-  /** Takes one step, and returns whether the survey is complete. */
-  boolean advanceSurvey() {
+  /** Takes one step, and returns whether the assessment is complete. */
+  boolean advanceAssessment() {
     Iterators.limit(remainingRanges, RANGES_PER_STEP).forEachRemaining(this::examineRange);
     return !remainingRanges.hasNext();
   }

@@ -21,17 +21,17 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Confirms other servers' {@linkplain LogLease leases}, itself or as a <em>relay</em> for all
- * witnesses.
+ * grantors.
  *
- * <p>A relay asks each witness which servers have changed above the relay's map version. The
- * witness's entry of any other server is thus no newer than the relay's. So if the relay confirms
- * that server, the witness would have done so too when it answered.
+ * <p>A relay asks each grantor which servers have changed above the relay's map version. The
+ * grantor's entry of any other server is thus no newer than the relay's. So if the relay confirms
+ * that server, the grantor would have done so too when it answered.
  */
-public final class LeaseWitness {
-  /** A relay repeats its call to a witness after this time, as long as owners ask it. */
+public final class LeaseGrantor {
+  /** A relay repeats its call to a grantor after this time, as long as owners ask it. */
   private static final long REFRESH_NANOS = LogLeases.DURATION_NANOS / 5;
 
-  /** A relay's calls to one witness. */
+  /** A relay's calls to one grantor. */
   private static final class Poll {
     boolean isPending;
     long dueNanos = Long.MIN_VALUE;
@@ -47,7 +47,7 @@ public final class LeaseWitness {
   private final ClusterMap map;
   private final Int2ObjectMap<Poll> pollsByServerId = new Int2ObjectOpenHashMap<>();
 
-  public LeaseWitness(SegmentContext context, Peers peers, ClusterMap map) {
+  public LeaseGrantor(SegmentContext context, Peers peers, ClusterMap map) {
     this.context = context;
     this.peers = peers;
     this.map = map;
@@ -88,7 +88,7 @@ public final class LeaseWitness {
     return CompletableFuture.completedFuture(changed.build());
   }
 
-  /** Answers from the witnesses' earlier responses, so that a silent one delays no owner. */
+  /** Answers from the grantors' earlier responses, so that a silent one delays no owner. */
   private CompletableFuture<RelayedConfirmations> relayConfirmations(ServerInfo caller)
       throws RpcException {
     requireUnchanged(caller);
@@ -105,13 +105,13 @@ public final class LeaseWitness {
             .addRemainingMillis((int) NANOSECONDS.toMillis(poll.expiryNanos - nowNanos));
       }
       if (!poll.isPending && poll.dueNanos <= nowNanos) {
-        pollWitness(server.getServerId(), poll, nowNanos);
+        pollGrantor(server.getServerId(), poll, nowNanos);
       }
     }
     return CompletableFuture.completedFuture(response.build());
   }
 
-  private void pollWitness(int serverId, Poll poll, long nowNanos) {
+  private void pollGrantor(int serverId, Poll poll, long nowNanos) {
     poll.isPending = true;
     poll.dueNanos = nowNanos + REFRESH_NANOS;
     peers.call(

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * row in 20 is an increment, which shows a repeated application; the others are puts of 1 KB.
  * Thread-safe.
  */
-final class RowLedger {
+final class RowTracker {
   private static final String TABLE = "rows";
   private static final String COLUMN = "c";
   private static final int VALUE_BYTES = 1_000;
@@ -42,7 +42,7 @@ final class RowLedger {
   private int rowCount;
   private int outcomeCount;
 
-  RowLedger(StressRun run, int rangeCount) {
+  RowTracker(StressRun run, int rangeCount) {
     this.run = run;
     this.rangeCount = rangeCount;
     run.connectClient(ClientConfig.builder().deliveryTimeout(Duration.ofMinutes(5)))

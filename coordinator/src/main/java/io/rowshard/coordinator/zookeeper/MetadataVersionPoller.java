@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * Asks servers for the highest metadata version they acted on, during one election. One answer from
  * each is enough: any later commit reaches a quorum without this member. Thread-safe.
  */
-final class ServerSurvey implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerSurvey.class);
+final class MetadataVersionPoller implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataVersionPoller.class);
   private static final long PING_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
@@ -44,7 +44,7 @@ final class ServerSurvey implements AutoCloseable {
   private volatile boolean closed;
 
   /** Queries the servers that are named by the summaries with {@code clusterId}. */
-  ServerSurvey(
+  MetadataVersionPoller(
       EventLoop loop,
       Network network,
       String clusterId,

@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
  * Tracks every accepted write until it has its one outcome, and decides what a failure may claim: a
  * write is {@code NOT_APPLIED} only if a server rejected it or none of its attempts is unanswered.
  *
- * <p>The ledger survives an {@link OutOfMemoryError} at any allocation. A write's outcome is
+ * <p>The tracker survives an {@link OutOfMemoryError} at any allocation. A write's outcome is
  * decided by one call that allocates nothing, and {@link #recover} repeats the steps that follow
  * it.
  */
-final class WriteLedger {
+final class PendingWriteTracker {
   /**
    * Runs {@code listener} when no write up to {@code sequence}, of {@code writer} if set, is
    * pending.
@@ -66,7 +66,7 @@ final class WriteLedger {
   private long releasedBytes;
   private boolean hasUnansweredAttempt;
 
-  WriteLedger(
+  PendingWriteTracker(
       ClientContext context,
       CallbackDispatcher dispatcher,
       FailureLog failureLog,
@@ -168,7 +168,7 @@ final class WriteLedger {
     }
   }
 
-  /** Gives up on a write. */
+  /** Fails a write without further attempts. */
   void fail(PendingWrite write, ErrorCode code, String reason) {
     recordUnanswered(write);
     if (write.resolveTarget != null) {
@@ -266,7 +266,7 @@ final class WriteLedger {
     publishOutcome(write);
   }
 
-  /** Idempotent. The write stays in the ledger until nothing that can throw remains. */
+  /** Idempotent. The write stays in the tracker until nothing that can throw remains. */
   private void publishOutcome(PendingWrite write) {
     if (write.repetition != null) {
       write.repetition.publishOutcome(dispatcher);

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  *
  * <p>Calls retry until {@code timeout}, so a run survives a restart of the whole cluster.
  */
-public final class RunLedger {
+public final class RunRegistry {
   /** The ID under which the most recent run's workload is also stored. */
   public static final int LATEST_RUN_ID = 0;
 
@@ -39,7 +39,7 @@ public final class RunLedger {
   private final int runId;
   private final Duration timeout;
 
-  public RunLedger(BackendClient client, String tablePrefix, int runId, Duration timeout) {
+  public RunRegistry(BackendClient client, String tablePrefix, int runId, Duration timeout) {
     this.client = client;
     this.table = getTableName(tablePrefix);
     this.runId = runId;

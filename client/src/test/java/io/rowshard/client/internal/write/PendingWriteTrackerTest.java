@@ -9,20 +9,20 @@ import io.rowshard.client.WriteResult;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
-class WriteLedgerTest {
+class PendingWriteTrackerTest {
   private final WriteFixture fixture = new WriteFixture(OverflowPolicy.BLOCK);
-  private final WriteLedger ledger = fixture.ledger;
+  private final PendingWriteTracker tracker = fixture.tracker;
   private final RangeQueue range = fixture.createRange(fixture.createServer(), 1);
 
   @Test
   void onlyAWriteWithAnUnansweredAttemptFailsAsUnknownAndStaysListed() {
     fixture.startCall(range.server);
     fixture.addRows(range, 1);
-    PendingWrite sent = ledger.getOldest();
-    PendingWrite unsent = ledger.getNewest();
+    PendingWrite sent = tracker.getOldest();
+    PendingWrite unsent = tracker.getNewest();
 
-    ledger.fail(sent, ErrorCode.TIMEOUT, "expired");
-    ledger.fail(unsent, ErrorCode.TIMEOUT, "expired");
+    tracker.fail(sent, ErrorCode.TIMEOUT, "expired");
+    tracker.fail(unsent, ErrorCode.TIMEOUT, "expired");
     fixture.simulation.runUntil(unsent::isDone);
 
     assertThatThrownBy(sent::join).hasMessageContaining("UNKNOWN");
@@ -30,21 +30,21 @@ class WriteLedgerTest {
     assertThat(range.getUnknownWrites())
         .extracting(write -> write.sequence)
         .containsExactly(sent.sequence);
-    assertThat(ledger.takeReleasedBytes()).isEqualTo(2L * WriteFixture.ROW_BYTES);
+    assertThat(tracker.takeReleasedBytes()).isEqualTo(2L * WriteFixture.ROW_BYTES);
   }
 
   @Test
   void flushWaitsForExactlyTheEarlierWrites() {
     AtomicBoolean isFlushed = new AtomicBoolean();
     fixture.addRows(range, 2);
-    ledger.addFlush(2, /* writer= */ null, () -> isFlushed.set(true));
+    tracker.addFlush(2, /* writer= */ null, () -> isFlushed.set(true));
 
-    ledger.completeAsSaved(ledger.getOldest().next, WriteResult.EMPTY);
-    ledger.finishFlushes();
+    tracker.completeAsSaved(tracker.getOldest().next, WriteResult.EMPTY);
+    tracker.finishFlushes();
     assertThat(isFlushed).isFalse();
 
-    ledger.completeAsSaved(ledger.getOldest(), WriteResult.EMPTY);
-    ledger.finishFlushes();
+    tracker.completeAsSaved(tracker.getOldest(), WriteResult.EMPTY);
+    tracker.finishFlushes();
     assertThat(isFlushed).isTrue();
   }
 }
