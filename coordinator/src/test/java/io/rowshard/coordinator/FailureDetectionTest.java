@@ -268,7 +268,7 @@ class FailureDetectionTest {
   }
 
   @Test
-  void serverThatWitnessesReachIsEvictedOnlyAfterLongIsolation() {
+  void serverThatIndirectProbersReachIsEvictedOnlyAfterLongIsolation() {
     ControlPlane cluster = new ControlPlane(6, 60);
     cluster.coordinatorMachines.forEach(
         machine -> cluster.simulation.getNetwork().block(cluster.serverMachines.get(0), machine));

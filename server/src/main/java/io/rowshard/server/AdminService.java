@@ -173,7 +173,7 @@ final class AdminService {
             .build());
   }
 
-  /** Pings another server, as the second witness of its silence. */
+  /** Pings another server, to confirm its silence. */
   void handleProbe(ProbeRequest request, Responder<ProbeResponse> responder) {
     RpcChannel channel;
     try {
@@ -193,7 +193,7 @@ final class AdminService {
         reachable -> {
           channel.disconnect();
           if (!reachable && wasStalled.get()) {
-            responder.fail(Code.UNAVAILABLE, "this witness was stalled during the probe");
+            responder.fail(Code.UNAVAILABLE, "this indirect prober was stalled during the probe");
           } else {
             responder.respond(ProbeResponse.newBuilder().setReachable(reachable).build());
           }

@@ -38,7 +38,7 @@ final class Prober {
   /**
    * Reports {@link Liveness#DEAD} as soon as the registered process is known to have ended, and
    * {@link Liveness#SILENT} as soon as any node reaches it. Otherwise it reports {@link
-   * Liveness#FAILED} if a indirect prober has confirmed the failure, or {@link
+   * Liveness#FAILED} if an indirect prober has confirmed the failure, or {@link
    * Liveness#UNREACHABLE}.
    */
   void probeServer(

@@ -36,7 +36,7 @@ final class HealthPolicyTest {
     NONE,
     DEAD,
     PAUSED,
-    /** Neither the coordinator's pings nor its requests to witnesses arrive. */
+    /** Neither the coordinator's pings nor its requests to indirect probers arrive. */
     PARTITIONED,
     STALLED,
     /** Stalled, because no server in another rack works for it. */

@@ -51,17 +51,17 @@ class SilenceScenarioTest {
   }
 
   @Test
-  void witnessThatWasStalledConfirmsNoSilence() {
+  void indirectProberThatWasStalledConfirmsNoSilence() {
     Node suspect = scenario.getOwner();
-    Node witness = scenario.findOtherServer();
-    scenario.network.block(witness.getMachine(), suspect.getMachine());
-    assertThat(simulation.await(requestProbe(witness, suspect)).getReachable()).isFalse();
+    Node indirectProber = scenario.findOtherServer();
+    scenario.network.block(indirectProber.getMachine(), suspect.getMachine());
+    assertThat(simulation.await(requestProbe(indirectProber, suspect)).getReachable()).isFalse();
 
-    CompletableFuture<ProbeResponse> probe = requestProbe(witness, suspect);
+    CompletableFuture<ProbeResponse> probe = requestProbe(indirectProber, suspect);
     simulation.runFor(Duration.ofMillis(50));
-    getProcess(witness).pause();
+    getProcess(indirectProber).pause();
     simulation.runFor(Duration.ofMillis(170));
-    getProcess(witness).resume();
+    getProcess(indirectProber).resume();
 
     assertThat(catchThrowable(() -> simulation.await(probe))).hasMessageContaining("stalled");
   }
@@ -77,7 +77,7 @@ class SilenceScenarioTest {
     assertThat(scenario.readText("value")).isEqualTo("after");
   }
 
-  private CompletableFuture<ProbeResponse> requestProbe(Node witness, Node suspect) {
+  private CompletableFuture<ProbeResponse> requestProbe(Node indirectProber, Node suspect) {
     SimulatedProcess caller = getProcess(scenario.cluster.findActiveCoordinator());
     ProbeRequest request =
         ProbeRequest.newBuilder()
@@ -85,7 +85,9 @@ class SilenceScenarioTest {
             .setTimeoutMillis(240)
             .build();
     return new RpcChannel(
-            caller, ClusterNetwork.createForClient(caller.getNetwork()), getPeerAddress(witness))
+            caller,
+            ClusterNetwork.createForClient(caller.getNetwork()),
+            getPeerAddress(indirectProber))
         .call(Methods.PROBE, request, SECONDS.toNanos(1));
   }
 
