@@ -167,3 +167,11 @@ The same load and faults as before, with generators of 4 cores. It saved 370 mil
 1. **The health policy on noisy hosts.** It sheds about 15 times in three minutes on 30 servers and 92 times on 300. An emptied server looks healthy, so the policy forgets what it had learned when a rack fails.
 2. **Counters whose ranges are still opening** are the last to finish after a rack's loss, and cold reads are after a restart.
 3. **CPU for a row on real networks has not changed.** Datagrams lower the VM's network from 1.09 to 0.92 cores, but the log commits almost twice as many groups.
+
+## The questions after the learned capacities
+
+1. Does a rack's loss on 30 machines become shorter than in 1a56ca9f once a slow survivor takes a smaller share? Only these hosts have shown the regression, so the commits alternate on one cluster.
+2. Does a restart rack by rack still fail writes? It has not run since the spread was changed.
+3. At full size: how many running servers does the new policy evict, and does a rack's loss fail a write?
+
+Above 256 machines, their network delays the first packets between two that have been idle for 30 s, by up to seconds. So in every run on 300 servers, a new follower or a log's holder may be slow for a reason that a real network lacks. We did not separate that.
