@@ -52,6 +52,21 @@ On real processes, 250,000 keyed increments and appends stayed exact through ten
 - Tables took the memory for responses in the order of their IDs at each tick, so later tables never advanced: the ninth in a simulation, and 6 of 20 on real processes. They now queue for it.
 - `switchover` against the primary's own cluster printed "no write was lost".
 
+## The loss window under wrong clocks
+
+Limiting the stored watermark to the primary's present time was not enough. A range that stalled under fast clocks kept a watermark in the future, so after their correction the stored one followed the present, past the lost writes.
+A switchover to a cluster with fast clocks did the same through the handover. `StandbyScenarioTest` reproduces both, with windows that began 30 s to 10 minutes late.
+
+| Option | Outcome |
+|---|---|
+| Take the earlier of the primary's time at the sample and the standby's time at the request | Chosen. Each watermark is right when it is made, so nothing must be revoked. It costs half a round trip of reported lag. Slow clocks make the window begin early, which is safe. |
+| Map positions to times in the coordinator | Not built. A tick lasts a second, which would add that much to the lag. |
+| Subtract each step back from the stored watermarks | Not built. A step during a restart cannot be told from a shorter outage. For the same reason, fast clocks in both clusters at once cannot be decided. |
+
+The lag was the primary's time less the watermark, so on the standby it included the offset between the clusters. Both sides now subtract that offset.
+
+A stream reader had the same flaw: it kept each span's highest watermark, which stayed ten minutes ahead after a correction. It is in memory, so it recomputes a span's watermark from the monotonic time of its request and the last response's time.
+
 ## What remains
 
 - **Checks:** 5,000 seeds of `--standby` (400 have passed since the last fix), and a link of 80 ms on real processes. The simulation omits the faults in `StandbySimulation.EXCLUDED_FAULTS`, above all wrong clocks, and its table has no time to live.

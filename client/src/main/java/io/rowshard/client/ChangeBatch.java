@@ -27,7 +27,8 @@ public final class ChangeBatch {
 
   /**
    * Returns a time, as exact as cell timestamps, such that every write to the cursor's keys that
-   * was saved before it is in this batch or before it. It is 0 until the reader has caught up once.
+   * was saved before it is in this batch or before it. It is 0 until the reader has caught up once,
+   * and falls if the cluster's clocks are set back.
    */
   public long getWatermarkMillis() {
     return fetched.watermarkMillis();

@@ -9,7 +9,6 @@ import io.micrometer.core.instrument.Timer;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.service.ClusterReport;
-import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.FileMoveStatus;
 import io.rowshard.protocol.proto.ReplicaStatus;
@@ -100,7 +99,7 @@ public final class CoordinatorMetrics {
         "replication.lag.seconds",
         "The highest age of the watermark of a standby that has finished its first copy",
         unused ->
-            replications.stream().mapToLong(ReplicationRoles::computeLagMillis).reduce(0, Math::max)
+            replications.stream().mapToLong(ReplicationReport::getLagMillis).reduce(0, Math::max)
                 / 1e3);
     createGauge(
         registry,

@@ -2,6 +2,7 @@ package io.rowshard.coordinator.service;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.protocol.cluster.ReplicationRoles;
@@ -46,6 +47,12 @@ final class ReplicationLink {
   private StandbyPurges purges;
   private @Nullable ReplicationReport peerReport;
   private @Nullable String peerFailure;
+
+  /** How far the peer's time was behind this cluster's at the last report, or 0 if it was not. */
+  private long peerSetbackMillis;
+
+  /** The earlier of both clusters' times before the peer built its last report. */
+  private long peerReportMillis;
 
   private boolean isPeerFenced;
   private boolean isReadingPeer;
@@ -116,6 +123,7 @@ final class ReplicationLink {
       return;
     }
     int generation = getReplication().getGeneration();
+    long sendMillis = context.getTimeMillis();
     context
         .loop()
         .observe(
@@ -130,6 +138,8 @@ final class ReplicationLink {
               }
               isReadingPeer = false;
               if (isCurrent() && generation == getReplication().getGeneration()) {
+                peerReportMillis = Math.min(sendMillis, report.getTimeMillis());
+                peerSetbackMillis = sendMillis - peerReportMillis;
                 applyReport(report);
                 context.committer().scheduleBatch();
               }
@@ -260,7 +270,11 @@ final class ReplicationLink {
     StandbyProgress.Summary summary = progress.summarize();
     if (peerReport != null) {
       // The options are as recent as the report. The watermark falls if the primary's clocks do.
-      long watermarkMillis = Math.min(summary.watermarkMillis(), peerReport.getTimeMillis());
+      long watermarkMillis =
+          Longs.min(
+              summary.watermarkMillis(),
+              Math.max(peerReportMillis, table.record.getStandby().getWatermarkMillis()),
+              peerReport.getTimeMillis());
       metadata.putStandbyRecord(
           table, table.record.getStandby().toBuilder().setWatermarkMillis(watermarkMillis).build());
     }
@@ -356,7 +370,7 @@ final class ReplicationLink {
       next.getHandoverBuilder()
           .setPosition(position)
           .setTermId(metadata.getTickTerms().findTermId(position))
-          .setWatermarkMillis(context.getTimeMillis());
+          .setWatermarkMillis(table.record.getStandby().getWatermarkMillis());
     }
     putInfo(info.build());
   }
@@ -380,7 +394,7 @@ final class ReplicationLink {
     if (peerReport == null || summary.unknownCount() > 0) {
       return "the standby's progress is not known yet";
     }
-    long lagMillis = peerReport.getTimeMillis() - summary.watermarkMillis();
+    long lagMillis = computeLagMillis(summary.watermarkMillis());
     TableCommands.requireValid(
         lagMillis <= MAX_SWITCH_LAG_MILLIS,
         "the standby is %d ms behind, and a switchover needs at most %d ms%s"
@@ -390,6 +404,11 @@ final class ReplicationLink {
                 summary.problem().isEmpty() ? "" : ": " + summary.problem()));
     setRole(Role.SWITCHING, context.loop().getRandom().nextLong() | 1);
     return null;
+  }
+
+  /** Watermarks follow the earlier of both clusters' times, so their age does too. */
+  private long computeLagMillis(long watermarkMillis) {
+    return Math.max(0, context.getTimeMillis() - peerSetbackMillis - watermarkMillis);
   }
 
   String getAbortReason() {
@@ -409,6 +428,8 @@ final class ReplicationLink {
   }
 
   void addToReport(ReplicationReport.Builder report) {
+    long watermarkMillis = table.record.getStandby().getWatermarkMillis();
+    report.setLagMillis(watermarkMillis == 0 ? 0 : computeLagMillis(watermarkMillis));
     if (ReplicationRoles.isStandby(table.getInfo())) {
       StandbyProgress.Summary summary = progress.summarize();
       // Until its first answer, a range of a new standby is being copied too.

@@ -2,7 +2,6 @@ package io.rowshard.protocol.cluster;
 
 import io.rowshard.protocol.proto.Replication;
 import io.rowshard.protocol.proto.Replication.Role;
-import io.rowshard.protocol.proto.ReplicationReport;
 import io.rowshard.protocol.proto.TableInfo;
 import java.util.List;
 
@@ -48,11 +47,5 @@ public final class ReplicationRoles {
         };
     return "table '%s' %s at %s"
         .formatted(table.getName(), state, String.join(",", replication.getPeerAddressesList()));
-  }
-
-  /** Returns the age of the standby's watermark, or 0 if it has none. */
-  public static long computeLagMillis(ReplicationReport report) {
-    long watermarkMillis = report.getStandby().getWatermarkMillis();
-    return watermarkMillis == 0 ? 0 : Math.max(0, report.getTimeMillis() - watermarkMillis);
   }
 }

@@ -28,6 +28,7 @@ import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.write.PageLogger;
 import io.rowshard.storage.StandbySink;
+import io.rowshard.storage.StorageClock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -67,6 +68,7 @@ final class TablePuller {
   }
 
   private final EventLoop loop;
+  private final StorageClock clock;
   private final ClusterMap map;
   private final int tableId;
   private final Replication replication;
@@ -93,6 +95,7 @@ final class TablePuller {
   /** {@code memory} bounds the responses of all tables, which get it in turn. */
   TablePuller(ServerContext context, TableInfo table, PageLogger pages, MemoryPool memory) {
     loop = context.loop();
+    clock = context.clock();
     map = context.map();
     metrics = context.metrics();
     tableId = table.getTableId();
@@ -208,6 +211,9 @@ final class TablePuller {
     private final Map<Range, String> newProblems = new HashMap<>();
     private boolean hasBacklog;
 
+    /** This cluster's time before the primary sampled its closed position. */
+    private long sendMillis;
+
     /** At most one span is copied at a time, and the others that need a copy wait unread. */
     Call(Address server, List<Pull> candidates, int byteLimit) {
       this.server = server;
@@ -247,6 +253,7 @@ final class TablePuller {
         finish();
         return;
       }
+      sendMillis = clock.getTimestampMillis();
       loop.observe(
           getChannel(server)
               .callWhileResponsive(
@@ -308,6 +315,8 @@ final class TablePuller {
     }
 
     private void applyPages(ReadChangesResponse response, int firstIndex) {
+      // The earlier time has passed at the sample, unless the clocks of both clusters are ahead.
+      long watermarkMillis = Math.min(response.getWatermarkMillis(), sendMillis);
       int pageCount = Math.min(response.getPagesCount(), pulls.size());
       for (int index = firstIndex; index < pageCount && isCurrent(); index++) {
         Pull pull = pulls.get(index);
@@ -324,7 +333,7 @@ final class TablePuller {
           loop.observe(
               pages.logPage(
                   pull.range,
-                  sink.startPage(pull.part.span(), page, response.getWatermarkMillis()),
+                  sink.startPage(pull.part.span(), page, watermarkMillis),
                   TablePuller.this::isCurrent),
               unused -> applyPages(response, nextIndex),
               failure -> {

@@ -178,7 +178,8 @@ public final class ChangeService {
       this.releaseMemory = releaseMemory;
       remainingBytes = byteLimit;
       // The estimate of the cluster time can be ahead of every clock, and so of later writes.
-      response.setWatermarkMillis(clock.getTimestampMillis());
+      response.setTimeMillis(clock.getTimestampMillis());
+      response.setWatermarkMillis(response.getTimeMillis());
       for (RangeSpan span : request.getSpansList()) {
         Range range = ranges.find(span.getRangeId());
         if (range != null && servesChanges(range) && ReplicationRoles.isStandby(range.getTable())) {

@@ -64,6 +64,25 @@ class ChangeStreamScenarioTest {
   }
 
   @Test
+  void watermarkFallsWhenFastClocksAreCorrected() {
+    List<Node> nodes = scenario.cluster.getNodes();
+    nodes.forEach(node -> node.getMachine().cutPower());
+    nodes.forEach(node -> node.getMachine().jumpWallClock(Duration.ofMinutes(10)));
+    nodes.forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(30));
+    AsyncStreams.Reader openReader = reader.catchUp().openReader();
+    assertThat(reader.pollOnce(openReader, Duration.ofSeconds(1)).watermarkMillis())
+        .isGreaterThan(scenario.observerProcess.getWallClockMillis() + 500_000);
+    nodes.forEach(node -> node.getMachine().jumpWallClock(Duration.ofMinutes(-10)));
+    simulation.runFor(Duration.ofSeconds(30));
+    reader.pollOnce(openReader, Duration.ofSeconds(1));
+
+    assertThat(reader.pollOnce(openReader, Duration.ofSeconds(1)).watermarkMillis())
+        .isPositive()
+        .isLessThanOrEqualTo(scenario.observerProcess.getWallClockMillis());
+  }
+
+  @Test
   void changesAreTheSameFromTheJournalAfterAReplayAndFromAFile() {
     scenario.save(createIncrement(2));
     scenario.save(createIncrement(3).idempotencyKey(KEY));

@@ -42,6 +42,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@link Scenario} as the primary, and a standby of four servers. Durations are virtual. */
 @ForEachSeed
@@ -362,15 +365,7 @@ class StandbyScenarioTest {
 
   @Test
   void lossOfThePrimaryStopsACopyThatHasNotStarted() {
-    cluster
-        .getServers()
-        .forEach(
-            server ->
-                primary
-                    .cluster
-                    .getServers()
-                    .forEach(
-                        source -> primary.network.block(server.getMachine(), source.getMachine())));
+    blockServers(cluster, primary.cluster);
     simulation.await(admin.getReplications().createReplication(TABLE, getAddress(primary.cluster)));
     loseRuns(primary.cluster, primary.getAdmin());
     primary.network.heal();
@@ -415,8 +410,8 @@ class StandbyScenarioTest {
   @Test
   void lossWindowCoversWritesAfterThePrimaryClocksWereCorrected() {
     createStandby();
-    restartPrimaryWithClockOffset(Duration.ofMinutes(10));
-    restartPrimaryWithClockOffset(Duration.ofMinutes(-10));
+    restartWithClockOffset(primary.cluster, Duration.ofMinutes(10));
+    restartWithClockOffset(primary.cluster, Duration.ofMinutes(-10));
     partitionSites();
     ClientCore writer = primary.addClient("writer", Scenario.DELIVERY_TIMEOUT);
     simulation.await(writer.write(createPut("unreplicated")));
@@ -439,6 +434,62 @@ class StandbyScenarioTest {
 
     assertThat(simulation.await(promoteStandby(/* force= */ true)).lossWindowStart().orElseThrow())
         .isBefore(Instant.ofEpochMilli(savedMillis));
+  }
+
+  /** The coordinators stay in contact, so the primary's report has the corrected time. */
+  @ParameterizedTest
+  @CsvSource({"10, 0", "-10, 0", "0, 10", "0, -10", "10, -10", "-10, 10", "-10, -10"})
+  void lossWindowCoversWritesAfterARangeStalledUnderWrongClocks(
+      int primaryOffsetMinutes, int standbyOffsetMinutes) {
+    createStandby();
+    stepClocks(primary.cluster, Duration.ofMinutes(primaryOffsetMinutes));
+    stepClocks(cluster, Duration.ofMinutes(standbyOffsetMinutes));
+    blockServers(cluster, primary.cluster);
+    ClientCore writer = primary.addClient("writer", Scenario.DELIVERY_TIMEOUT);
+    simulation.await(writer.write(createPut("unreplicated")));
+    Instant saved = Instant.ofEpochMilli(primary.observerProcess.getWallClockMillis());
+    stepClocks(primary.cluster, Duration.ofMinutes(-primaryOffsetMinutes));
+    stepClocks(cluster, Duration.ofMinutes(-standbyOffsetMinutes));
+
+    assertThat(getStatus().watermark().orElseThrow()).isBefore(saved);
+    assertThat(simulation.await(promoteStandby(/* force= */ true)).lossWindowStart().orElseThrow())
+        .isBefore(saved);
+    assertThat(readStandbyValue()).isEqualTo("first");
+  }
+
+  @Test
+  void lossWindowCoversWritesAfterASwitchoverToFastClocks() {
+    restartWithClockOffset(cluster, Duration.ofMinutes(10));
+    createStandby();
+    simulation.await(promoteStandby(/* force= */ false));
+    blockServers(primary.cluster, cluster);
+    simulation.await(client.write(createPut("unreplicated")));
+    Instant saved = Instant.ofEpochMilli(primary.observerProcess.getWallClockMillis());
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(
+            simulation
+                .await(
+                    primary.getAdmin().getReplications().promoteStandby(TABLE, /* force= */ true))
+                .lossWindowStart()
+                .orElseThrow())
+        .isBefore(saved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lagAndSwitchoverIgnoreTheOffsetBetweenTheClusters(boolean isPrimaryAhead) {
+    createStandby();
+    restartWithClockOffset(isPrimaryAhead ? primary.cluster : cluster, Duration.ofMinutes(10));
+
+    assertThat(getStatus().lag()).isLessThan(Duration.ofSeconds(3));
+    assertThat(
+            simulation
+                .await(primary.getAdmin().getReplications().getStatus(TABLE))
+                .orElseThrow()
+                .lag())
+        .isLessThan(Duration.ofSeconds(3));
+    simulation.await(promoteStandby(/* force= */ false));
   }
 
   @Test
@@ -511,10 +562,7 @@ class StandbyScenarioTest {
   @Test
   void purgeExpiresNoCellByTheFastClocksOfTheStandby() {
     simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofMinutes(5))));
-    cluster.getNodes().forEach(node -> node.getMachine().cutPower());
-    jumpClocks(cluster, Duration.ofMinutes(10));
-    cluster.getNodes().forEach(Node::start);
-    simulation.runFor(Duration.ofSeconds(30));
+    restartWithClockOffset(cluster, Duration.ofMinutes(10));
     createStandby();
     simulation.await(primary.getAdmin().startPurge(TABLE));
     simulation.await(primary.getAdmin().finishPurge(TABLE, progress -> {}));
@@ -712,11 +760,32 @@ class StandbyScenarioTest {
     site.getNodes().forEach(node -> node.getMachine().jumpWallClock(offset));
   }
 
-  private void restartPrimaryWithClockOffset(Duration offset) {
-    primary.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
-    jumpClocks(primary.cluster, offset);
-    primary.cluster.getNodes().forEach(Node::start);
-    simulation.runFor(Duration.ofSeconds(30));
+  private void restartWithClockOffset(SimulatedCluster site, Duration offset) {
+    if (!offset.isZero()) {
+      site.getNodes().forEach(node -> node.getMachine().cutPower());
+      jumpClocks(site, offset);
+      site.getNodes().forEach(Node::start);
+      simulation.runFor(Duration.ofSeconds(30));
+    }
+  }
+
+  /** Running nodes reject a step forward, and starting nodes reject a step back. */
+  private void stepClocks(SimulatedCluster site, Duration offset) {
+    if (offset.isNegative()) {
+      jumpClocks(site, offset);
+      simulation.runFor(Duration.ofSeconds(30));
+    } else {
+      restartWithClockOffset(site, offset);
+    }
+  }
+
+  /** Stalls the standby's ranges. Each coordinator still reaches the other cluster. */
+  private void blockServers(SimulatedCluster standby, SimulatedCluster source) {
+    for (Node server : standby.getServers()) {
+      source
+          .getServers()
+          .forEach(peer -> primary.network.block(server.getMachine(), peer.getMachine()));
+    }
   }
 
   private void partitionSites() {

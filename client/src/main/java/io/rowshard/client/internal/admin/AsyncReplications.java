@@ -10,7 +10,6 @@ import io.rowshard.client.ReplicationStatus.Role;
 import io.rowshard.client.internal.Operation;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.protocol.Methods;
-import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.Replication;
@@ -189,7 +188,7 @@ public final class AsyncReplications {
         replication.getGeneration(),
         List.copyOf(replication.getPeerAddressesList()),
         convertTime(report.getStandby().getWatermarkMillis()),
-        Duration.ofMillis(ReplicationRoles.computeLagMillis(report)),
+        Duration.ofMillis(report.getLagMillis()),
         report.getCopyingRangeCount(),
         convertTime(replication.getLossWindowStartMillis()),
         Optional.of(report.getProblem()).filter(problem -> !problem.isEmpty()));

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -53,6 +54,9 @@ final class ChangeFetcher {
   /** Bounds the changes that are buffered or requested. */
   private static final int BUFFER_BYTES = 32 << 20;
 
+  /** The most by which the timestamps of two servers differ while the cluster has a time. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
+
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final int MIN_RESPONSE_BYTES = 128 << 10;
   private static final int MAX_REQUEST_BYTES = Methods.READ_CHANGES.maxRequestBytes() / 2;
@@ -90,6 +94,10 @@ final class ChangeFetcher {
   private ChangeCursorRecord cursor;
 
   private List<Consumer<List<Change>>> pages = new ArrayList<>();
+
+  /** An upper bound of the cluster time less the monotonic time, from the last response. */
+  private long clockOffsetMillis;
+
   private long bufferedBytes;
   private long requestedBytes;
   private boolean mayHaveUncopiedSpans;
@@ -178,6 +186,7 @@ final class ChangeFetcher {
     long lowestPosition = Long.MAX_VALUE;
     String delayReason = mapFailure != null ? mapFailure : describeLateSource();
     for (SpanProgress span : allSpans) {
+      correctWatermark(span);
       watermarkMillis = Math.min(watermarkMillis, span.watermarkMillis);
       lowestPosition = Math.min(lowestPosition, span.minPosition);
       delayReason = delayReason == null ? span.delayReason : delayReason;
@@ -193,6 +202,14 @@ final class ChangeFetcher {
     pages = new ArrayList<>();
     bufferedBytes = 0;
     return batch;
+  }
+
+  /** Lowers a watermark from before the cluster's clocks were set back, also of a delayed span. */
+  private void correctWatermark(SpanProgress span) {
+    long requestMillis = NANOSECONDS.toMillis(span.watermarkNanos) + clockOffsetMillis;
+    if (span.watermarkMillis != 0 && span.watermarkMillis - requestMillis > MAX_CLOCK_SKEW_MILLIS) {
+      span.watermarkMillis = requestMillis;
+    }
   }
 
   private @Nullable String describeLateSource() {
@@ -372,7 +389,7 @@ final class ChangeFetcher {
                       requestedBytes -= byteLimit;
                       requestStep();
                     }),
-            response -> handleResponse(source, dueSpans, request, response),
+            response -> handleResponse(source, dueSpans, request, response, nowNanos),
             cause -> {
               failIfPermanent(cause);
               dueSpans.forEach(span -> span.delayReason = cause.getMessage());
@@ -385,13 +402,15 @@ final class ChangeFetcher {
       Source source,
       List<SpanProgress> dueSpans,
       ReadChangesRequest request,
-      ReadChangesResponse response) {
+      ReadChangesResponse response,
+      long sendNanos) {
     source.retries.recordProgress();
     if (response.getStreamMismatch()) {
       dueSpans.forEach(span -> span.delayReason = "server=" + source.address + " lacks the stream");
       refreshMap();
       return;
     }
+    clockOffsetMillis = response.getTimeMillis() - NANOSECONDS.toMillis(sendNanos);
     boolean isBehind = response.getPagesCount() < dueSpans.size();
     for (int index = 0;
         index < Math.min(response.getPagesCount(), request.getSpansCount()) && failure == null;
@@ -399,7 +418,7 @@ final class ChangeFetcher {
       SpanProgress span = dueSpans.get(index);
       ChangePage page = response.getPages(index);
       if (!span.isReplaced && span.position == request.getSpans(index).getSpan().getPosition()) {
-        applyPage(span, page, response.getWatermarkMillis());
+        applyPage(span, page, response.getWatermarkMillis(), sendNanos);
         isBehind |=
             mode == Mode.READ && page.getStatus() == ChangePage.Status.OK && !page.getComplete();
       }
@@ -409,7 +428,7 @@ final class ChangeFetcher {
     }
   }
 
-  private void applyPage(SpanProgress span, ChangePage page, long watermarkMillis) {
+  private void applyPage(SpanProgress span, ChangePage page, long watermarkMillis, long sendNanos) {
     span.delayReason = null;
     switch (page.getStatus()) {
       case OK -> {
@@ -417,7 +436,9 @@ final class ChangeFetcher {
         span.termId = page.getTermId();
         span.minPosition = Math.max(span.minPosition, page.getMinPosition());
         if (page.getComplete()) {
+          correctWatermark(span);
           span.watermarkMillis = Math.max(span.watermarkMillis, watermarkMillis);
+          span.watermarkNanos = sendNanos;
         }
         ByteString changes = page.getChanges();
         if (!changes.isEmpty()) {

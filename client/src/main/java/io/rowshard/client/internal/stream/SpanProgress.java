@@ -21,6 +21,9 @@ final class SpanProgress {
 
   long watermarkMillis;
 
+  /** The monotonic time of the request whose response set {@link #watermarkMillis}. */
+  long watermarkNanos;
+
   /** The range that holds the interval according to the client's map, or 0 before it is routed. */
   long rangeId;
 
@@ -47,6 +50,7 @@ final class SpanProgress {
             toMessage().toBuilder().setStartKey(newStartKey).setEndKey(newEndKey).build());
     copy.minPosition = minPosition;
     copy.watermarkMillis = watermarkMillis;
+    copy.watermarkNanos = watermarkNanos;
     copy.rangeId = rangeId;
     return copy;
   }

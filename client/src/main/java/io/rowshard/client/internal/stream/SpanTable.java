@@ -112,6 +112,7 @@ final class SpanTable {
         SpanProgress joined = span.copyForKeys(previous.startKey, span.endKey);
         joined.minPosition = Math.max(previous.minPosition, span.minPosition);
         joined.watermarkMillis = Math.min(previous.watermarkMillis, span.watermarkMillis);
+        joined.watermarkNanos = Math.min(previous.watermarkNanos, span.watermarkNanos);
         replaceSpan(span, List.of());
         replaceSpan(previous, List.of(joined));
         previous = joined;
