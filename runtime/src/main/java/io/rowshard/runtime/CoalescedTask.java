@@ -1,13 +1,16 @@
 package io.rowshard.runtime;
 
+import java.util.concurrent.Executor;
+
 /** Runs a task once, in a later step, for all requests before its start. Confined to the loop. */
 public final class CoalescedTask {
-  private final EventLoop loop;
+  private final Executor executor;
   private final Runnable step;
   private boolean isScheduled;
 
-  public CoalescedTask(EventLoop loop, Runnable task) {
-    this.loop = loop;
+  /** {@code executor} is the loop, or runs its tasks on the loop. */
+  public CoalescedTask(Executor executor, Runnable task) {
+    this.executor = executor;
     step =
         () -> {
           isScheduled = false;
@@ -18,7 +21,7 @@ public final class CoalescedTask {
   public void requestRun() {
     if (!isScheduled) {
       isScheduled = true;
-      loop.execute(step);
+      executor.execute(step);
     }
   }
 }

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.rowshard.runtime.CoalescedTask;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.MemoryPool;
+import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.storage.run.BatchLookup;
 import io.rowshard.storage.run.BlockBufferPool;
 import io.rowshard.storage.run.LookupQueue;
@@ -12,9 +13,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Owns the memory of an engine's loads, and starts the rounds of waiting ranges in order, one in
- * each event loop task. A round's memory is reserved before it starts, and is returned when its
- * reads have ended and its last load is closed. Confined to the event loop.
+ * Owns the memory of an engine's loads, and starts the rounds of waiting ranges in order, for one
+ * time slice in each iteration of the loop. A round's memory is reserved before it starts, and is
+ * returned when its reads have ended and its last load is closed. Confined to the event loop.
  *
  * <p>A round takes at most a quarter of the free memory. Rounds therefore shrink as more ranges
  * load, and a range with a small load does not wait behind the large ones. A mutation that needs
@@ -34,7 +35,7 @@ final class LoadScheduler {
   private long exclusiveBytes;
 
   LoadScheduler(StorageConfig config, EventLoop loop, MeterRegistry registry) {
-    poller = new CoalescedTask(loop, this::pollQueues);
+    poller = new CoalescedTask(new SlicedExecutor(loop), this::pollQueues);
     filterWrites = new MemoryPool(loop, 0);
     long readBufferBytes = config.loadBytes() / 4;
     capacityBytes = config.loadBytes() - readBufferBytes;

@@ -179,6 +179,26 @@ class LoadTest {
     stores.forEach(RangeStore::close);
   }
 
+  /** An iteration of a saturated loop runs all client requests that arrived during the last one. */
+  @Test
+  void startsRoundsOfManyRangesInOneIterationOfTheLoop() {
+    storeCounters();
+    List<RangeStore> stores = Stream.generate(this::openCopy).limit(100).toList();
+    CompletableFuture<Void> increments =
+        CompletableFuture.allOf(
+            stores.stream()
+                .map(store -> incrementCounters(store, 0))
+                .toArray(CompletableFuture<?>[]::new));
+
+    long loadCount =
+        fixture.simulation.await(
+            CompletableFuture.supplyAsync(() -> (long) fixture.getCount("loads"), fixture.process));
+
+    assertThat(loadCount).isEqualTo(stores.size());
+    fixture.simulation.await(increments);
+    stores.forEach(RangeStore::close);
+  }
+
   @Test
   void abandonedLoadHoldsMemoryUntilItsReadsEndAndRetriesJoinIt() {
     storeCounters();
