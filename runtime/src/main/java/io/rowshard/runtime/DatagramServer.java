@@ -120,6 +120,10 @@ public final class DatagramServer {
     return maxDelayNanos.applyAsLong(FrameSequencer.unwrapRepeat(frame));
   }
 
+  public DeliveryBatcher getBatcher() {
+    return deliveries;
+  }
+
   /** Returns the time until which the socket need not be read. Call this on the relay's loop. */
   long getNextReadNanos() {
     long releaseNanos = deliveries.getReleaseNanos();

@@ -3,11 +3,13 @@ package io.rowshard.runtime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the deliveries of frames that permit a delay, and releases them together at a multiple of
- * that delay. The events of one connection keep their order. Confined to one loop.
+ * that delay. The events of one connection keep their order. Confined to one loop, apart from
+ * {@link #hasDueBatch}.
  */
 public final class DeliveryBatcher {
   /** Larger frames must not be held, so that the held bytes stay bounded. */
@@ -20,7 +22,8 @@ public final class DeliveryBatcher {
   private final Executor target;
   private final List<Runnable> heldDeliveries = new ArrayList<>();
   private long releaseCount;
-  private long releaseNanos = NEVER;
+  private final AtomicInteger unfinishedBatchCount = new AtomicInteger();
+  private volatile long releaseNanos = NEVER;
   private EventLoop.@Nullable Timer releaseTimer;
 
   /** {@code target} must run its tasks later, in submission order. */
@@ -38,6 +41,11 @@ public final class DeliveryBatcher {
     return releaseNanos;
   }
 
+  /** Returns whether held deliveries are due, or released ones have yet to run. Thread-safe. */
+  public boolean hasDueBatch() {
+    return releaseNanos <= loop.getMonotonicNanos() || unfinishedBatchCount.get() > 0;
+  }
+
   private void holdDelivery(Runnable delivery, long delayNanos, long nowNanos) {
     heldDeliveries.add(delivery);
     long dueNanos = (nowNanos / delayNanos + 1) * delayNanos;
@@ -52,9 +60,11 @@ public final class DeliveryBatcher {
 
   private void releaseHeldDeliveries() {
     cancelReleaseTimer();
+    unfinishedBatchCount.incrementAndGet();
     releaseNanos = NEVER;
     releaseCount++;
     heldDeliveries.forEach(target::execute);
+    target.execute(unfinishedBatchCount::decrementAndGet);
     heldDeliveries.clear();
   }
 

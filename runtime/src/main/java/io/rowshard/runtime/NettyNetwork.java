@@ -60,6 +60,7 @@ final class NettyNetwork implements Network {
   private final ReceiveBuffers responseBuffers = new ReceiveBuffers(() -> false, () -> false);
   private final HostRecords hostRecords;
   private final DatagramClient datagramClient;
+  private final List<DeliveryBatcher> batchers = new ArrayList<>();
 
   /**
    * Keeps a hung file system from blocking more threads. Only the reload's task writes it, because
@@ -251,6 +252,7 @@ final class NettyNetwork implements Network {
             maxDelayNanos,
             new SecureRandom(),
             /* isEncrypted= */ credentials != null);
+    batchers.add(server.getBatcher());
     endpoint.start(server);
     try {
       return server.extendListener(
@@ -263,6 +265,11 @@ final class NettyNetwork implements Network {
       endpoint.close();
       throw e;
     }
+  }
+
+  @Override
+  public boolean hasDueFrames() {
+    return batchers.stream().anyMatch(DeliveryBatcher::hasDueBatch);
   }
 
   private static @Nullable NativeServerEndpoint tryBindDatagrams(
@@ -289,6 +296,7 @@ final class NettyNetwork implements Network {
     List<Consumer<SocketChannel>> relayAcceptors = new ArrayList<>();
     for (int i = 0; i < RELAY_COUNT; i++) {
       SocketRelay relay = eventLoop.startRelay();
+      batchers.add(relay.getBatcher());
       Consumer<SocketChannel> relayAcceptor =
           new NettyNetwork(relay.getLoop(), credentials, hostRecords)
               .createSocketAcceptor(

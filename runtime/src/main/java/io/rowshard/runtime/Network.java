@@ -52,6 +52,14 @@ public interface Network {
     return listen(address, maxFrameBytes, acceptor);
   }
 
+  /**
+   * Returns whether frames that {@link #listenForClients} has deferred are due, but not delivered
+   * yet. Each socket thread delivers its own, at about the same time as the others.
+   */
+  default boolean hasDueFrames() {
+    return false;
+  }
+
   /** Returns the wall-clock time after which no peer accepts this process's TLS certificate. */
   default OptionalLong getCertificateExpiryMillis() {
     return OptionalLong.empty();

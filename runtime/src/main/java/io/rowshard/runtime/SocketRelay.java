@@ -59,6 +59,10 @@ final class SocketRelay {
     relayLoop.execute(() -> relayLoop.getIoLoop().setPollDelay(this::computePollDelayNanos));
   }
 
+  DeliveryBatcher getBatcher() {
+    return deliveries;
+  }
+
   NettyEventLoop getLoop() {
     return relayLoop;
   }

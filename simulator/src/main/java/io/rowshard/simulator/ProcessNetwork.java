@@ -13,6 +13,7 @@ import io.rowshard.runtime.Network;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ final class ProcessNetwork implements Network {
   private static final int CLIENT_DATAGRAM_PORT = 50_000;
 
   private final SimulatedProcess process;
+  private final List<DeliveryBatcher> batchers = new ArrayList<>();
   private final SimulatedNetwork network;
   private final PoisoningAllocator allocator = new PoisoningAllocator();
   private final Map<Integer, Port> ports = new HashMap<>();
@@ -100,6 +102,8 @@ final class ProcessNetwork implements Network {
             () -> network.random.nextLong(),
             /* isEncrypted= */ !process.getMachine().getIdentity().equals(UNAUTHENTICATED));
     endpoint.setReceiver(server::receiveDatagram);
+    batchers.add(batcher);
+    batchers.add(server.getBatcher());
     return server.extendListener(
         openPort(
             address,
@@ -113,6 +117,11 @@ final class ProcessNetwork implements Network {
                         batcher.createSource(),
                         server::getMaxStreamDelayNanos,
                         stream -> server.accept(stream, acceptor)))));
+  }
+
+  @Override
+  public boolean hasDueFrames() {
+    return batchers.stream().anyMatch(DeliveryBatcher::hasDueBatch);
   }
 
   private void checkPortIsFree(Address address) throws BindException {

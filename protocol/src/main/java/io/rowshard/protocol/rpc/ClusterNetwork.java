@@ -209,6 +209,11 @@ public final class ClusterNetwork implements Network {
   }
 
   @Override
+  public boolean hasDueFrames() {
+    return network.hasDueFrames();
+  }
+
+  @Override
   public ByteBufAllocator getAllocator() {
     return network.getAllocator();
   }

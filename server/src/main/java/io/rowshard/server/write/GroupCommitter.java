@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ public final class GroupCommitter {
   private final MemoryPool memory;
   private final ServerMetrics metrics;
   private final ReplicatedLog log;
+  private final BooleanSupplier hasDueRequests;
   private final Runnable afterAppend;
   private final StepTimer dueTimer;
   private final CoalescedTask collectionCheck;
@@ -72,19 +74,25 @@ public final class GroupCommitter {
   private long committedBytes;
   private boolean isClosed;
 
-  /** Calls {@code afterAppend} at each group boundary. */
+  /**
+   * Creates a committer that calls {@code afterAppend} at each group boundary.
+   *
+   * @param hasDueRequests whether the transport is about to deliver further collected requests
+   */
   public GroupCommitter(
       EventLoop loop,
       ByteBufAllocator allocator,
       MemoryPool memory,
       ReplicatedLog log,
       ServerMetrics metrics,
+      BooleanSupplier hasDueRequests,
       Runnable afterAppend) {
     this.loop = loop;
     this.allocator = allocator;
     this.memory = memory;
     this.metrics = metrics;
     this.log = log;
+    this.hasDueRequests = hasDueRequests;
     this.afterAppend = afterAppend;
     dueTimer = new StepTimer(loop, this::appendIfDue);
     collectionCheck = new CoalescedTask(loop, this::appendIfAllDecided);
@@ -140,7 +148,7 @@ public final class GroupCommitter {
     collectedRequestCount++;
   }
 
-  /** The next collected requests are a whole delay away, so the group need not wait for them. */
+  /** Once all that are due are decided, the next collected requests are a whole delay away. */
   void finishCollectedRequest() {
     if (--collectedRequestCount == 0) {
       collectionCheck.requestRun();
@@ -148,7 +156,10 @@ public final class GroupCommitter {
   }
 
   private void appendIfAllDecided() {
-    if (collectedRequestCount == 0 && !groupWaiters.isEmpty() && !isClosed) {
+    if (collectedRequestCount == 0
+        && !groupWaiters.isEmpty()
+        && !isClosed
+        && !hasDueRequests.getAsBoolean()) {
       dueNanos = Math.min(dueNanos, loop.getMonotonicNanos());
       appendIfDue();
     }

@@ -64,7 +64,13 @@ final class ReadProcessorTest {
             new Admission(server, budget, MILLISECONDS.toNanos(4)),
             new RangeTable(),
             new GroupCommitter(
-                server, server.getNetwork().getAllocator(), budget.log(), log, metrics, () -> {}),
+                server,
+                server.getNetwork().getAllocator(),
+                budget.log(),
+                log,
+                metrics,
+                () -> false,
+                () -> {}),
             () -> 0,
             () -> false,
             metrics);

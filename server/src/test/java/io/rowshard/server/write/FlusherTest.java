@@ -28,7 +28,13 @@ class FlusherTest {
   private final FakeLog log = new FakeLog();
   private final GroupCommitter groups =
       new GroupCommitter(
-          loop, loop.getNetwork().getAllocator(), new MemoryPool(1 << 20), log, metrics, () -> {});
+          loop,
+          loop.getNetwork().getAllocator(),
+          new MemoryPool(1 << 20),
+          log,
+          metrics,
+          () -> false,
+          () -> {});
 
   @Test
   void pendingRecordsStopNoWritesAndAreFlushedAfterTheOpen() throws IOException {
@@ -125,6 +131,7 @@ class FlusherTest {
             new MemoryPool(1 << 20),
             log,
             metrics,
+            () -> false,
             () -> {});
     Flusher flusher =
         new Flusher(

@@ -18,6 +18,7 @@ final class GroupCommitterTest {
   private final SimulatedProcess loop = simulation.addMachine("server").startProcess();
   private final MemoryPool memory = new MemoryPool(8 << 20);
   private final FakeLog log = new FakeLog();
+  private boolean hasDueRequests;
   private final GroupCommitter groups =
       new GroupCommitter(
           loop,
@@ -25,6 +26,7 @@ final class GroupCommitterTest {
           memory,
           log,
           new ServerMetrics(new SimpleMeterRegistry()),
+          () -> hasDueRequests,
           () -> {});
   private final List<String> replies = new ArrayList<>();
 
@@ -78,6 +80,33 @@ final class GroupCommitterTest {
     simulation.runFor(Duration.ofMillis(2));
     log.completeOldest();
     assertThat(replies).containsExactly("decided", "loaded");
+  }
+
+  @Test
+  void dueBatchesOfTwoTransportsShareAGroup() {
+    hasDueRequests = true;
+    writeCollectedRecord("stream", 100);
+    assertThat(log.getGroupCount()).isZero();
+
+    hasDueRequests = false;
+    writeCollectedRecord("datagram", 100);
+    log.completeOldest();
+    assertThat(replies).containsExactly("stream", "datagram");
+  }
+
+  @Test
+  void lateBatchDelaysAGroupOnlyUntilItIsDue() {
+    hasDueRequests = true;
+    writeCollectedRecord("stream", 5);
+    simulation.runFor(Duration.ofMillis(3));
+    assertThat(log.getGroupCount()).isOne();
+  }
+
+  private void writeCollectedRecord(String name, int delayMillis) {
+    groups.startCollectedRequest();
+    writeRecord(name, delayMillis);
+    groups.finishCollectedRequest();
+    simulation.runFor(Duration.ofMillis(2));
   }
 
   @Test

@@ -33,6 +33,7 @@ final class PendingRecordCopierTest {
           new MemoryPool(8 << 20),
           log,
           new ServerMetrics(new SimpleMeterRegistry()),
+          () -> false,
           () -> {});
   private final PendingRecords pendingRecords =
       new PendingRecords(

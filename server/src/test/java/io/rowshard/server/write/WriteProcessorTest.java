@@ -84,7 +84,13 @@ final class WriteProcessorTest {
     Admission admission = new Admission(loop, budget, SLICE_NANOS);
     GroupCommitter groups =
         new GroupCommitter(
-            loop, server.getNetwork().getAllocator(), budget.log(), log, metrics, () -> {});
+            loop,
+            server.getNetwork().getAllocator(),
+            budget.log(),
+            log,
+            metrics,
+            () -> false,
+            () -> {});
     Flusher flusher =
         new Flusher(
             loop,
