@@ -19,7 +19,8 @@ from pathlib import Path
 MILLIS_PER_TICK = 1000 // os.sysconf("SC_CLK_TCK")
 METRIC_PATTERN = re.compile(
     r"^rowshard_(server_ranges|server_write_rows_total|server_log_groups_total"
-    r"|server_write_latency_seconds_(?:sum|count)|segment_log_switches_late_total) (\S+)$",
+    r"|server_write_latency_seconds_(?:sum|count)|segment_log_switches_late_total"
+    r"|server_cpu_pressure) (\S+)$",
     re.MULTILINE,
 )
 
