@@ -251,6 +251,31 @@ class SlowServerTest {
         .isLessThanOrEqualTo(168);
   }
 
+  /** Many servers are late for some log while a rack's logs are read. */
+  @Test
+  void rackThatIsEvictedInRoundsSpreadsOverLateSurvivorsToo() {
+    ControlPlane cluster =
+        new ControlPlane(150, 15_000, UnaryOperator.identity(), index -> "rack-" + index % 3);
+    for (int index = 0; index < 100; index += 3) {
+      int lateId = cluster.servers.get(index).getServerId();
+      cluster.servers.get(1).health.addLateServerIds(lateId);
+      cluster.servers.get(4).health.addLateServerIds(lateId);
+    }
+    cluster.runForSeconds(10);
+
+    for (int index = 2; index < 150; index += 3) {
+      cluster.serverMachines.get(index).cutPower();
+      cluster.runForSeconds(0.03);
+    }
+    cluster.runForSeconds(0.7);
+
+    assertThat(cluster.getCount("evictions")).isEqualTo(50);
+    assertThat(cluster.countOpenRanges())
+        .as("the mean is 150")
+        .filteredOn(count -> count > 0)
+        .allSatisfy(count -> assertThat(count).isBetween(140, 160));
+  }
+
   /** On machines that are short of CPU, most servers are late for some log at any time. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -312,6 +337,49 @@ class SlowServerTest {
     List<Integer> counts = cluster.countOpenRanges();
     assertThat(counts.get(0)).as("the mean is 150").isBetween(1, 100);
     assertThat(counts.get(1)).as("the mean is 150").isGreaterThan(100);
+  }
+
+  /**
+   * As on virtual machines, each of three servers shows 45% of CPU pressure under load, and {@code
+   * idlePressure} without. It can serve 70 ranges, and a healthy server 180.
+   */
+  @ParameterizedTest
+  @CsvSource({"30, 0, 0", "30, 0.2, 0", "30, 0.2, 1.25", "150, 0, 0", "150, 0.2, 0.25"})
+  void rackLossDoesNotOverloadServersThatShedForLackOfCpu(
+      int serverCount, float idlePressure, double secondsPerServer) {
+    ControlPlane cluster =
+        new ControlPlane(
+            serverCount, 100 * serverCount, UnaryOperator.identity(), index -> "rack-" + index % 3);
+    cluster.runForSeconds(10);
+    List<Integer> starvedIndexes = List.of(0, 1, 3);
+    IntBinaryOperator delays =
+        (index, rangeCount) -> {
+          boolean isStarved = starvedIndexes.contains(index);
+          float pressure = isStarved ? (rangeCount > 0 ? 0.45f : idlePressure) : 0;
+          cluster.servers.get(index).health.getDelaysBuilder().setCpuPressure(pressure);
+          return rangeCount > (isStarved ? 70 : 180) ? 500 : 10;
+        };
+    runWithDelays(
+        cluster,
+        6,
+        (index, rangeCount) ->
+            delays.applyAsInt(index, starvedIndexes.contains(index) ? 100 : rangeCount));
+    runWithDelays(cluster, 20, delays);
+    assertThat(starvedIndexes.stream().map(cluster.countOpenRanges()::get)).containsOnly(0);
+
+    for (int index = 2; index < serverCount; index += 3) {
+      cluster.serverMachines.get(index).cutPower();
+      runWithDelays(cluster, secondsPerServer, delays);
+    }
+
+    for (int second = 0; second < 40; second++) {
+      runWithDelays(cluster, 1, delays);
+      assertThat(cluster.servers.stream().map(server -> server.health.getMaxWriteLatencyMillis()))
+          .as("delays in second %d, with the ranges %s", second, cluster.countOpenRanges())
+          .containsOnly(10);
+    }
+    assertThat(cluster.getStatus().getUnavailableRangeCount()).isZero();
+    assertThat(cluster.getCount("evictions")).isEqualTo(serverCount / 3);
   }
 
   /** Its eviction would add all its ranges to survivors that have no capacity to spare. */

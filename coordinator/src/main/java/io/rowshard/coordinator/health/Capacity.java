@@ -1,5 +1,7 @@
 package io.rowshard.coordinator.health;
 
+import com.google.common.primitives.Doubles;
+
 /**
  * The load that a server can serve promptly, as a feedback controller estimates it from the
  * server's delay. Times are in slow timeouts.
@@ -13,14 +15,17 @@ package io.rowshard.coordinator.health;
  * @param severeTimeouts for how much longer the delay has been severe than merely high, since it
  *     was last normal
  * @param avoidedDelayMillis the delay at which {@code share} last fell
+ * @param trustedShare the share up to which it may receive load. An idle server has a normal delay
+ *     however little CPU it gets, so this follows its CPU pressure, and returns only under load.
  */
 public record Capacity(
     double share,
     double delayScore,
     boolean isShedding,
     double severeTimeouts,
-    int avoidedDelayMillis) {
-  static final Capacity FULL = new Capacity(1, 0, false, 0, 0);
+    int avoidedDelayMillis,
+    double trustedShare) {
+  static final Capacity FULL = new Capacity(1, 0, false, 0, 0, 1);
 
   private static final double SLOW_SCORE = 0.5;
 
@@ -30,9 +35,38 @@ public record Capacity(
   /** The lost share grows by this multiple of itself in a slow timeout. */
   private static final double LOSS_GROWTH_RATE = 1.7;
 
+  /** A server that cannot run for half of the time is slow at any load. */
+  private static final double LOSS_TO_PRESSURE_RATIO = 2;
+
+  /** Pressure comes in bursts, so {@code trustedShare} falls at once and returns over this time. */
+  private static final double TRUST_RETURN_TIMEOUTS = 15;
+
+  /** {@code trustedShare} rises to at most this much above the share that the server has. */
+  private static final double MAX_UNTESTED_SHARE = 0.4;
+
   /** Returns the capacity of a server that is evicted for {@code delayMillis}. */
   static Capacity createEmpty(int delayMillis) {
-    return new Capacity(0, 1, true, 0, delayMillis);
+    return new Capacity(0, 1, true, 0, delayMillis, 0);
+  }
+
+  /**
+   * Accounts for {@code elapsedTimeouts} with {@code excessPressure} above the usual CPU pressure,
+   * and with {@code loadShare} of the mean load.
+   */
+  Capacity addPressure(double elapsedTimeouts, double excessPressure, double loadShare) {
+    double lostShare = Math.min(1, LOSS_TO_PRESSURE_RATIO * excessPressure);
+    double nextShare =
+        Doubles.min(
+            lostShare < MIN_LOST_SHARE ? 1 : 1 - lostShare,
+            trustedShare + elapsedTimeouts / TRUST_RETURN_TIMEOUTS,
+            Math.max(trustedShare, loadShare + MAX_UNTESTED_SHARE));
+    return new Capacity(
+        share, delayScore, isShedding, severeTimeouts, avoidedDelayMillis, nextShare);
+  }
+
+  /** Forgets the delays, but not {@code trustedShare}. */
+  Capacity restoreShare() {
+    return new Capacity(1, 0, false, 0, 0, trustedShare);
   }
 
   /**
@@ -50,13 +84,14 @@ public record Capacity(
         Math.min(1, score),
         isShedding || isFalling,
         Math.max(0, severeTimeouts + (isSevere ? elapsedTimeouts : -elapsedTimeouts)),
-        isFalling && share > 0 ? delayMillis : avoidedDelayMillis);
+        isFalling && share > 0 ? delayMillis : avoidedDelayMillis,
+        trustedShare);
   }
 
   /** The score falls at half the rate, so a server that is slow half the time is found too. */
   Capacity addNormalDelay(double elapsedTimeouts) {
     double score = Math.max(0, delayScore - elapsedTimeouts / 2);
-    return new Capacity(share, score, isShedding && score > 0, 0, avoidedDelayMillis);
+    return new Capacity(share, score, isShedding && score > 0, 0, avoidedDelayMillis, trustedShare);
   }
 
   /** Regains {@code fraction} of the lost share. */
@@ -66,7 +101,13 @@ public record Capacity(
         delayScore,
         isShedding,
         severeTimeouts,
-        avoidedDelayMillis);
+        avoidedDelayMillis,
+        trustedShare);
+  }
+
+  /** Returns the share up to which the server may receive load. */
+  public double getUsableShare() {
+    return Math.min(share, trustedShare);
   }
 
   /** Returns whether the delay has recently been high, so that the server gets no more load. */

@@ -115,6 +115,7 @@ public final class HealthMonitor {
         contact.peakDelayMillis,
         contact.lastDelayMillis,
         contact.stepDelayMillis,
+        contact.heartbeat.getDelays().getCpuPressure(),
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),
         moveStallNanos,
@@ -184,14 +185,15 @@ public final class HealthMonitor {
     if (capacity.isShedding() && !previous.isShedding()) {
       HeartbeatRequest heartbeat = server.contact.heartbeat;
       LOG.warn(
-          "Server {} is slow, and sheds load: range_count={} delay_millis={} (write={} loop={} disk={} round_trip={})",
+          "Server {} is slow, and sheds load: range_count={} delay_millis={} (write={} loop={} disk={} round_trip={}) cpu_pressure_percent={}",
           server,
           server.getRanges().size(),
           server.contact.peakDelayMillis,
           heartbeat.getMaxWriteLatencyMillis(),
           heartbeat.getLoopDelayMillis(),
           heartbeat.getDiskDelayMillis(),
-          heartbeat.getRoundTripMillis());
+          heartbeat.getRoundTripMillis(),
+          Math.round(100 * heartbeat.getDelays().getCpuPressure()));
     } else if (previous.isShedding() && !capacity.isShedding()) {
       LOG.info(
           "Server {} has a normal delay again, with capacity_percent={}",
@@ -219,7 +221,6 @@ public final class HealthMonitor {
     List<Runnable> reports = new ArrayList<>();
     for (Eviction eviction : evictions) {
       Server server = requireNonNull(metadata.getServer(eviction.serverId()));
-      server.wasEvictedAsSlow |= eviction.cause().severity == Eviction.Severity.SLOW;
       reports.add(prepareReport(server, eviction.cause()));
       evictedServers.add(server);
       if (eviction.cause() == Eviction.Cause.UNUSABLE_RACK) {

@@ -82,6 +82,8 @@ final class HealthPolicy {
   private final List<Eviction> evictions = new ArrayList<>();
   private final DelayLimits delayLimits;
   private final double usualDelayMillis;
+  private final double usualPressure;
+  private final double meanRangeCount;
   private final FaultBudget budget;
   private long graceEndNanos;
 
@@ -108,6 +110,9 @@ final class HealthPolicy {
     double weight = Math.min(1, elapsedTimeouts / USUAL_DELAY_TIMEOUTS);
     usualDelayMillis =
         (1 - weight) * previous.usualDelayMillis() + weight * delayLimits.usualMillis();
+    usualPressure =
+        Quartiles.computeMedian(observations.stream().mapToDouble(Observation::cpuPressure));
+    meanRangeCount = observations.stream().mapToInt(Observation::rangeCount).average().orElse(0);
     budget =
         new FaultBudget(members, downCount, recentEvictions, nowNanos - config.startupGraceNanos());
   }
@@ -238,6 +243,12 @@ final class HealthPolicy {
                 remainingNanos <= 0 ? 1 : (double) elapsedNanos / (elapsedNanos + remainingNanos));
       }
     }
+    next =
+        next.addPressure(
+            elapsedTimeouts,
+            member.observed.cpuPressure() - usualPressure,
+            // A range is indivisible, so a server of a small table may have none.
+            (member.observed.rangeCount() + 1) / (meanRangeCount + 1));
     member.health = member.health.withCapacity(next);
     if (previous.isShedding() && !next.isShedding()) {
       quarantineServer(member, /* isCrash= */ false);
@@ -308,7 +319,7 @@ final class HealthPolicy {
     }
   }
 
-  /** Offers a server its whole load again, unless its delay is high or its disk fails now. */
+  /** Offers a server load again, unless its delay is high or its disk fails now. */
   private void restoreCapacity(Member member) {
     Observation observed = member.observed;
     if (member.health.capacity().isReduced()
@@ -318,7 +329,7 @@ final class HealthPolicy {
       member.health =
           member
               .health
-              .withCapacity(Capacity.FULL)
+              .withCapacity(member.health.capacity().restoreShare())
               .withQuarantine(member.health.quarantine().endAt(nowNanos));
     }
   }

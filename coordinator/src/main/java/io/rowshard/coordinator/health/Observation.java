@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
  * @param delayMillis its highest recent delay of a write, a timer, a sync or a heartbeat
  * @param lastDelayMillis the same in its last heartbeat alone
  * @param stepDelayMillis the same without writes, whose delay includes their queue
+ * @param cpuPressure the share of the last seconds in which its process could not run
  * @param moveStallNanos for how long its requested moves have made too little progress, or 0
  * @param leaving whether an operator has asked it to release its ranges
  * @param decommissioned whether it has released all its ranges and replicas
@@ -40,6 +41,7 @@ record Observation(
     int delayMillis,
     int lastDelayMillis,
     int stepDelayMillis,
+    double cpuPressure,
     double rowsPerSecond,
     int rangeCount,
     long moveStallNanos,

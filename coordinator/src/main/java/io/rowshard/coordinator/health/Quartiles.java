@@ -11,7 +11,16 @@ public final class Quartiles {
    * values that would include a part of the outlier.
    */
   public static double computeUpperQuartile(DoubleStream values) {
+    return computeQuartile(values, 3);
+  }
+
+  /** Returns the median, or 0 without values. */
+  static double computeMedian(DoubleStream values) {
+    return computeQuartile(values, 2);
+  }
+
+  private static double computeQuartile(DoubleStream values, int index) {
     double[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) * 3 / 4];
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) * index / 4];
   }
 }

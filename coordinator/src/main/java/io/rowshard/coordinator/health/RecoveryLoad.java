@@ -19,12 +19,17 @@ public final class RecoveryLoad {
 
   /** Records one range to recover, with which the server owns {@code ownedCount}. */
   public void addRange(long nowNanos, int ownedCount) {
-    rangeCount = nowNanos - lastRangeNanos < WINDOW_NANOS ? rangeCount + 1 : 1;
+    rangeCount = getRecentRangeCount(nowNanos) + 1;
     lastRangeNanos = nowNanos;
     if (rangeCount >= MIN_SHARE * ownedCount) {
       lastLoadNanos = nowNanos;
       minOpeningCount = Integer.MAX_VALUE;
     }
+  }
+
+  /** Returns how many ranges the latest series of recoveries has added, or 0 if it is over. */
+  public int getRecentRangeCount(long nowNanos) {
+    return nowNanos - lastRangeNanos < WINDOW_NANOS ? rangeCount : 0;
   }
 
   /** Prolongs the load for as long as its ranges keep opening. */

@@ -49,9 +49,6 @@ public final class Server {
   /** Whether the process has had an earlier log or has shed load, and so has compiled its code. */
   public boolean isWarm;
 
-  /** Whether this term has evicted the server for slowness. */
-  public boolean wasEvictedAsSlow;
-
   public int incomingMoveCount;
   public int outgoingMoveCount;
 

@@ -51,9 +51,6 @@ public final class Assigner {
   /** Leaving servers out of a recovery may add this share of the mean load to each other one. */
   private static final double MAX_EXCESS_SHARE = 0.05;
 
-  /** A server with few ranges has little else to do, and may recover this many shares. */
-  private static final int MAX_RECOVERY_SHARE_COUNT = 2;
-
   private static final int QUEUED_MOVE_FACTOR = 3;
   private static final long MOVE_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
@@ -215,7 +212,7 @@ public final class Assigner {
       metadata.putServer(server.info.toBuilder().setLive(false));
     }
     // A snapshot's ranges need no replay, so they must not fill a server's share of the others.
-    int rangeCount = rangesByServer.stream().mapToInt(List::size).sum();
+    int rangeCount = rangesByServer.stream().mapToInt(List::size).sum() + countRecentRecoveries();
     for (List<Range> ranges : rangesByServer) {
       List<Server> candidates =
           servers.size() == 1 ? excludeSlowest(listCandidates()) : listCandidates();
@@ -225,6 +222,14 @@ public final class Assigner {
       spreadRanges(ranges.stream().filter(range -> !range.isInSnapshot()).toList(), candidates);
       spreadRanges(ranges.stream().filter(Range::isInSnapshot).toList(), candidates);
     }
+  }
+
+  /** A rack's servers are evicted in many rounds, each of which is small. */
+  private int countRecentRecoveries() {
+    long nowNanos = loop.getMonotonicNanos();
+    return metadata.getServers().stream()
+        .mapToInt(server -> server.recoveryLoad.getRecentRangeCount(nowNanos))
+        .sum();
   }
 
   /** Returns whether {@code targets} can recover the ranges without the other healthy servers. */
@@ -250,31 +255,40 @@ public final class Assigner {
         .toList();
   }
 
-  /** Gives each target about the same number of {@code ranges}, so that no recovery is long. */
+  /**
+   * Divides {@code ranges} by the targets' {@link RecoveryWeights}, so that no recovery is long.
+   */
   private void spreadRanges(List<Range> ranges, List<Server> candidates) {
     List<RangeRecord> records = ranges.stream().map(Range::decodeRecord).toList();
     IntSet allHolderIds = new IntOpenHashSet();
     records.forEach(record -> allHolderIds.addAll(findRunHolders(record)));
+    RecoveryWeights weights = new RecoveryWeights(candidates);
+    long nowNanos = loop.getMonotonicNanos();
+    // Each log has few targets, so those of a rack's logs must take turns.
     List<Server> targets =
         candidates.stream()
-            .sorted(preferHolders(allHolderIds))
+            .filter(server -> weights.getWeight(server) > 0)
+            .sorted(
+                Comparator.<Server>comparingDouble(
+                        server ->
+                            server.recoveryLoad.getRecentRangeCount(nowNanos)
+                                / weights.getWeight(server))
+                    .thenComparing(preferHolders(allHolderIds)))
             .limit(Limits.MAX_RECOVERY_SERVER_COUNT)
             .collect(Collectors.toCollection(ArrayList::new));
-    int quota = 1 + ranges.size() / targets.size();
-    Int2IntMap counts = new Int2IntOpenHashMap();
+    double rangesPerWeight = ranges.size() / targets.stream().mapToDouble(weights::getWeight).sum();
+    Int2IntMap remainingCounts = new Int2IntOpenHashMap();
+    for (Server target : targets) {
+      remainingCounts.put(target.id, 1 + (int) (rangesPerWeight * weights.getWeight(target)));
+    }
     for (int index = 0; index < ranges.size(); index++) {
       RangeRecord record = records.get(index);
       Server target = Collections.min(targets, preferHolders(findRunHolders(record)));
       assignRecovery(ranges.get(index), record, target);
-      if (counts.mergeInt(target.id, 1, Integer::sum) == computeShareCount(target) * quota) {
+      if (remainingCounts.mergeInt(target.id, -1, Integer::sum) == 0) {
         targets.remove(target);
       }
     }
-  }
-
-  /** Without ranges, a slow server has a normal delay too. So only its history identifies it. */
-  private static int computeShareCount(Server server) {
-    return server.isWarm && !server.wasEvictedAsSlow ? MAX_RECOVERY_SHARE_COUNT : 1;
   }
 
   private static Comparator<Server> preferHolders(IntSet holderIds) {

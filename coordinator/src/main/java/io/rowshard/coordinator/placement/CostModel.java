@@ -101,6 +101,7 @@ final class CostModel {
         }
       }
     }
+    double fullRangeCount = computeFullRangeCount(servers);
     for (Resource resource : Resource.ALL) {
       double minUnit =
           switch (resource) {
@@ -110,10 +111,26 @@ final class CostModel {
       int index = resource.ordinal();
       units[index] = Math.max(minUnit, computeMean(account -> account.amounts[index]));
       for (Account account : accounts.values()) {
-        account.capacities[index] =
-            Math.max(MIN_CAPACITY, account.server.health.capacity().share());
+        account.capacities[index] = computeCapacity(account.server, fullRangeCount);
       }
     }
+  }
+
+  /** CPU pressure keeps further load from a server, but only its delay takes load away. */
+  private static double computeCapacity(Server server, double fullRangeCount) {
+    double presentShare = server.getPlannedRangeCount() / fullRangeCount;
+    return Math.max(
+        getUsableShare(server), Math.min(presentShare, server.health.capacity().share()));
+  }
+
+  static double getUsableShare(Server server) {
+    return Math.max(MIN_CAPACITY, server.health.capacity().getUsableShare());
+  }
+
+  /** Returns a healthy server's range count if those of {@code servers} followed capacity. */
+  static double computeFullRangeCount(List<Server> servers) {
+    return Math.max(1, servers.stream().mapToInt(Server::getPlannedRangeCount).sum())
+        / servers.stream().mapToDouble(CostModel::getUsableShare).sum();
   }
 
   private double computeMean(ToDoubleFunction<Account> metric) {

@@ -309,6 +309,7 @@ final class HealthPolicyTest {
           delayMillis,
           /* lastDelayMillis= */ delayMillis,
           /* stepDelayMillis= */ symptom == Symptom.STARVED ? delayMillis : 10,
+          /* cpuPressure= */ 0,
           symptom == Symptom.BUSY ? 50_000 : 50 * rangeCount,
           rangeCount,
           isStuck() && shedMillis > 0 ? MILLISECONDS.toNanos(nowMillis - shedMillis) : 0,
