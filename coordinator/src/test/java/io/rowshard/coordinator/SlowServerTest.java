@@ -56,6 +56,20 @@ class SlowServerTest {
     assertThat(cluster.getCount("evictions") + cluster.getCount("moves")).isZero();
   }
 
+  /** An eviction would stall all its ranges, whose writes no longer wait. */
+  @Test
+  void serverWhoseDelayEndsBeforeItsFirstReleaseIsNotEvicted() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.servers.get(0).releasesRanges = false;
+
+    runWithDelays(cluster, 2.5, (index, rangeCount) -> index == 0 ? 200 : 10);
+    runWithDelays(cluster, 10, (index, rangeCount) -> 10);
+    cluster.servers.get(0).releasesRanges = true;
+    runWithDelays(cluster, 1, (index, rangeCount) -> 10);
+
+    assertThat(cluster.getCount("evictions")).isZero();
+  }
+
   @Test
   void overloadedServerShedsOnlyWhatItMust() {
     ControlPlane cluster = new ControlPlane(6, 120);

@@ -182,7 +182,9 @@ final class HealthPolicy {
         new Symptom(
             Cause.SHED_TIMEOUT,
             member ->
-                member.health.capacity().isShedding() && !isSingleStall(member)
+                member.health.capacity().isShedding()
+                        && delayLimits.isDelayHigh(member.observed)
+                        && !isSingleStall(member)
                     ? member.observed.moveStallNanos() / getTimeoutFactor(member)
                     : 0,
             Math.max(slowTimeoutNanos * 3 / 4, recoveryNanos)));

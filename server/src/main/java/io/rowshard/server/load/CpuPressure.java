@@ -1,7 +1,6 @@
 package io.rowshard.server.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.runtime.EventLoop;
 
@@ -10,13 +9,12 @@ import io.rowshard.runtime.EventLoop;
  * hypervisor, a container's quota, other processes or the garbage collector.
  */
 public final class CpuPressure {
-  private static final long WINDOW_NANOS = SECONDS.toNanos(5);
+  /** A sample of this age has 1/e of its weight. It is the mean age in a window of 5 s. */
+  private static final long DECAY_NANOS = MILLISECONDS.toNanos(2500);
 
   /** Exceeds a timer's inaccuracy and an ordinary wake-up. */
   private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(2);
 
-  private long elapsedNanos;
-  private long stalledNanos;
   private volatile double share;
 
   /** Starts to sample on {@code idleLoop}. Any thread may call this. */
@@ -28,7 +26,7 @@ public final class CpuPressure {
 
   private CpuPressure() {}
 
-  /** Returns the value of the last complete window, from 0 to 1. Thread-safe. */
+  /** Returns a moving average, from 0 to 1. Thread-safe. */
   public double getShare() {
     return share;
   }
@@ -38,14 +36,10 @@ public final class CpuPressure {
    * of a long stall, or the short stalls that no sample met.
    */
   private void addSample(long lagNanos) {
-    elapsedNanos += LagSampler.INTERVAL_NANOS + lagNanos;
-    if (lagNanos >= MIN_STALL_NANOS) {
-      stalledNanos += LagSampler.INTERVAL_NANOS / 2 + lagNanos;
-    }
-    if (elapsedNanos >= WINDOW_NANOS) {
-      share = (double) stalledNanos / elapsedNanos;
-      elapsedNanos = 0;
-      stalledNanos = 0;
-    }
+    double elapsedNanos = (double) (LagSampler.INTERVAL_NANOS + lagNanos);
+    long stalledNanos = lagNanos >= MIN_STALL_NANOS ? LagSampler.INTERVAL_NANOS / 2 + lagNanos : 0;
+    double weight = -StrictMath.expm1(-elapsedNanos / DECAY_NANOS);
+    double lastShare = share;
+    share = lastShare + weight * (stalledNanos / elapsedNanos - lastShare);
   }
 }

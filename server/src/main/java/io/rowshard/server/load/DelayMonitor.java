@@ -46,7 +46,7 @@ public final class DelayMonitor {
     sampler = new LagSampler(loop, this::recordLag);
     metrics.registerGauge(
         "cpu.pressure",
-        "Share of the last 5 s in which the process could not run",
+        "Share of the last seconds in which the process could not run",
         cpuPressure::getAsDouble);
   }
 
