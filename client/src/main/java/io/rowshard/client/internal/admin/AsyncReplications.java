@@ -35,12 +35,12 @@ public final class AsyncReplications {
 
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
-  private final AsyncAdmin admin;
+  private final CommandRunner runner;
   private final Supplier<Cluster> cluster;
   private final ServerCalls serverCalls;
 
-  AsyncReplications(AsyncAdmin admin, Supplier<Cluster> cluster, ServerCalls serverCalls) {
-    this.admin = admin;
+  AsyncReplications(CommandRunner runner, Supplier<Cluster> cluster, ServerCalls serverCalls) {
+    this.runner = runner;
     this.cluster = cluster;
     this.serverCalls = serverCalls;
   }
@@ -48,7 +48,7 @@ public final class AsyncReplications {
   /** Completes once the standby has committed every write that was saved before this call. */
   public CompletableFuture<Void> waitUntilStandbyApplied(String table) {
     requireNonNull(table, "table");
-    return admin.runOperation(
+    return runner.runOperation(
         "waitUntilStandbyApplied of table=" + table, new StandbyWait(table)::startAttempt);
   }
 
@@ -109,11 +109,11 @@ public final class AsyncReplications {
     ReplicationCommand.Create.Builder create = command.getCreateBuilder();
     Address.parseList(sourceServers)
         .forEach(address -> create.addSourceAddresses(address.toString()));
-    return admin.runOperation(
+    return runner.runOperation(
         "createReplication of table=" + table,
         operation -> {
           if (create.getToken() == 0) {
-            create.setToken(admin.createToken());
+            create.setToken(runner.createToken());
           }
           sendCommand(operation, command, report -> null);
         });
@@ -122,11 +122,11 @@ public final class AsyncReplications {
   public CompletableFuture<Optional<ReplicationStatus>> getStatus(String table) {
     AdminRequest.Builder request = AdminRequest.newBuilder();
     request.getReplicationCommandBuilder().setTableName(table).getDescribeBuilder();
-    return admin.runOperation(
+    return runner.runOperation(
         "getReplicationStatus of table=" + table,
         operation ->
             operation.await(
-                admin.callCoordinator(operation, request).thenApply(AdminResponse::getReplication),
+                runner.callCoordinator(operation, request).thenApply(AdminResponse::getReplication),
                 report -> {
                   if (report.hasTable()) {
                     operation.complete(
@@ -143,7 +143,7 @@ public final class AsyncReplications {
   public CompletableFuture<ReplicationStatus> promoteStandby(String table, boolean force) {
     ReplicationCommand.Builder command = ReplicationCommand.newBuilder().setTableName(table);
     command.getPromoteBuilder().setForce(force);
-    return admin.runOperation(
+    return runner.runOperation(
         (force ? "promoteStandby" : "switchOverToStandby") + " of table=" + table,
         operation -> sendCommand(operation, command, AsyncReplications::convertReport));
   }
@@ -151,7 +151,7 @@ public final class AsyncReplications {
   public CompletableFuture<Void> deleteReplication(String table, boolean force) {
     ReplicationCommand.Builder command = ReplicationCommand.newBuilder().setTableName(table);
     command.getDeleteBuilder().setForce(force);
-    return admin.runOperation(
+    return runner.runOperation(
         "deleteReplication of table=" + table,
         operation -> sendCommand(operation, command, report -> null));
   }
@@ -160,12 +160,12 @@ public final class AsyncReplications {
       Operation<T> operation,
       ReplicationCommand.Builder command,
       Function<ReplicationReport, T> converter) {
-    admin.findTable(
+    runner.findTable(
         operation,
         command.getTableName(),
         found ->
             operation.await(
-                admin.callCoordinator(
+                runner.callCoordinator(
                     operation,
                     AdminRequest.newBuilder()
                         .setReplicationCommand(command)
