@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadOptions {
   /** Whole rows, ascending and without a limit. */
-  public static final ReadOptions DEFAULT = new ReadOptions();
+  public static final ReadOptions DEFAULT = new ReadOptions(new Values());
 
   /** The columns in {@code [start, end)}. An empty {@code end} means unbounded. */
   @SuppressWarnings("ArrayRecordComponent") // Ranges are not compared.
@@ -40,48 +40,37 @@ public final class ReadOptions {
     }
   }
 
-  private final @Nullable ImmutableList<ColumnRange> columnRanges;
-  private final boolean isKeysOnly;
-  private final long startMillis;
-  private final long endMillis;
-  private final int columnLimit;
-  private final boolean isLimitPerFamily;
-  private final boolean isReversed;
-  private final long rowLimit;
-  private final ImmutableList<Condition> exclusions;
+  /** Changes only before a {@code ReadOptions} publishes it through its final field. */
+  private static final class Values {
+    @Nullable ImmutableList<ColumnRange> columnRanges;
+    boolean isKeysOnly;
+    long startMillis = Long.MIN_VALUE;
+    long endMillis = Long.MAX_VALUE;
+    int columnLimit = Integer.MAX_VALUE;
+    boolean isLimitPerFamily;
+    boolean isReversed;
+    long rowLimit = Long.MAX_VALUE;
+    ImmutableList<Condition> exclusions = ImmutableList.of();
 
-  private ReadOptions() {
-    this(
-        null,
-        false,
-        Long.MIN_VALUE,
-        Long.MAX_VALUE,
-        Integer.MAX_VALUE,
-        false,
-        false,
-        Long.MAX_VALUE,
-        ImmutableList.of());
+    Values createCopy() {
+      Values copy = new Values();
+      copy.columnRanges = columnRanges;
+      copy.isKeysOnly = isKeysOnly;
+      copy.startMillis = startMillis;
+      copy.endMillis = endMillis;
+      copy.columnLimit = columnLimit;
+      copy.isLimitPerFamily = isLimitPerFamily;
+      copy.isReversed = isReversed;
+      copy.rowLimit = rowLimit;
+      copy.exclusions = exclusions;
+      return copy;
+    }
   }
 
-  private ReadOptions(
-      @Nullable ImmutableList<ColumnRange> columnRanges,
-      boolean isKeysOnly,
-      long startMillis,
-      long endMillis,
-      int columnLimit,
-      boolean isLimitPerFamily,
-      boolean isReversed,
-      long rowLimit,
-      ImmutableList<Condition> exclusions) {
-    this.columnRanges = columnRanges;
-    this.isKeysOnly = isKeysOnly;
-    this.startMillis = startMillis;
-    this.endMillis = endMillis;
-    this.columnLimit = columnLimit;
-    this.isLimitPerFamily = isLimitPerFamily;
-    this.isReversed = isReversed;
-    this.rowLimit = rowLimit;
-    this.exclusions = exclusions;
+  private final Values values;
+
+  private ReadOptions(Values values) {
+    this.values = values;
   }
 
   /** Like {@link #withColumns(List)}, with the names in UTF-8. */
@@ -106,32 +95,19 @@ public final class ReadOptions {
   }
 
   private ReadOptions addColumnRanges(List<ColumnRange> added) {
-    List<ColumnRange> ranges = new ArrayList<>(columnRanges == null ? List.of() : columnRanges);
+    List<ColumnRange> ranges =
+        new ArrayList<>(values.columnRanges == null ? List.of() : values.columnRanges);
     ranges.addAll(added);
-    return new ReadOptions(
-        ImmutableList.copyOf(ranges),
-        isKeysOnly,
-        startMillis,
-        endMillis,
-        columnLimit,
-        isLimitPerFamily,
-        isReversed,
-        rowLimit,
-        exclusions);
+    Values changed = values.createCopy();
+    changed.columnRanges = ImmutableList.copyOf(ranges);
+    return new ReadOptions(changed);
   }
 
   /** Returns each cell with its column and timestamp, but with an empty value. */
   public ReadOptions withKeysOnly() {
-    return new ReadOptions(
-        columnRanges,
-        true,
-        startMillis,
-        endMillis,
-        columnLimit,
-        isLimitPerFamily,
-        isReversed,
-        rowLimit,
-        exclusions);
+    Values changed = values.createCopy();
+    changed.isKeysOnly = true;
+    return new ReadOptions(changed);
   }
 
   /**
@@ -141,16 +117,10 @@ public final class ReadOptions {
   public ReadOptions withTimeRange(long startMillis, long endMillis) {
     checkArgument(
         startMillis <= endMillis, "startMillis=%s is after endMillis=%s", startMillis, endMillis);
-    return new ReadOptions(
-        columnRanges,
-        isKeysOnly,
-        startMillis,
-        endMillis,
-        columnLimit,
-        isLimitPerFamily,
-        isReversed,
-        rowLimit,
-        exclusions);
+    Values changed = values.createCopy();
+    changed.startMillis = startMillis;
+    changed.endMillis = endMillis;
+    return new ReadOptions(changed);
   }
 
   /** Returns only the first {@code columnLimit} selected cells of each row. */
@@ -164,45 +134,25 @@ public final class ReadOptions {
    */
   public ReadOptions withColumnLimit(int columnLimit, boolean isLimitPerFamily) {
     checkArgument(columnLimit > 0, "columnLimit=%s must be positive", columnLimit);
-    return new ReadOptions(
-        columnRanges,
-        isKeysOnly,
-        startMillis,
-        endMillis,
-        columnLimit,
-        isLimitPerFamily,
-        isReversed,
-        rowLimit,
-        exclusions);
+    Values changed = values.createCopy();
+    changed.columnLimit = columnLimit;
+    changed.isLimitPerFamily = isLimitPerFamily;
+    return new ReadOptions(changed);
   }
 
   /** Makes a scan return the same {@code [startKey, endKey)} in descending order. */
   public ReadOptions withReversed() {
-    return new ReadOptions(
-        columnRanges,
-        isKeysOnly,
-        startMillis,
-        endMillis,
-        columnLimit,
-        isLimitPerFamily,
-        true,
-        rowLimit,
-        exclusions);
+    Values changed = values.createCopy();
+    changed.isReversed = true;
+    return new ReadOptions(changed);
   }
 
   /** Ends a scan after {@code rowLimit} rows. */
   public ReadOptions withRowLimit(long rowLimit) {
     checkArgument(rowLimit >= 0, "rowLimit=%s must not be negative", rowLimit);
-    return new ReadOptions(
-        columnRanges,
-        isKeysOnly,
-        startMillis,
-        endMillis,
-        columnLimit,
-        isLimitPerFamily,
-        isReversed,
-        rowLimit,
-        exclusions);
+    Values changed = values.createCopy();
+    changed.rowLimit = rowLimit;
+    return new ReadOptions(changed);
   }
 
   /**
@@ -210,55 +160,49 @@ public final class ReadOptions {
    * calls. It tests the row as the other options return it, so its column must be selected.
    */
   public ReadOptions withoutRowsWhere(Condition condition) {
-    return new ReadOptions(
-        columnRanges,
-        isKeysOnly,
-        startMillis,
-        endMillis,
-        columnLimit,
-        isLimitPerFamily,
-        isReversed,
-        rowLimit,
+    Values changed = values.createCopy();
+    changed.exclusions =
         ImmutableList.<Condition>builder()
-            .addAll(exclusions)
+            .addAll(values.exclusions)
             .add(condition.createCopy(byte[]::clone))
-            .build());
+            .build();
+    return new ReadOptions(changed);
   }
 
   public List<Condition> getExclusions() {
-    return exclusions;
+    return values.exclusions;
   }
 
   /** Returns the selected columns, in the order in which they were added, or null if all are. */
   public @Nullable List<ColumnRange> getColumnRanges() {
-    return columnRanges;
+    return values.columnRanges;
   }
 
   public boolean isKeysOnly() {
-    return isKeysOnly;
+    return values.isKeysOnly;
   }
 
   public long getStartMillis() {
-    return startMillis;
+    return values.startMillis;
   }
 
   public long getEndMillis() {
-    return endMillis;
+    return values.endMillis;
   }
 
   public int getColumnLimit() {
-    return columnLimit;
+    return values.columnLimit;
   }
 
   public boolean isLimitPerFamily() {
-    return isLimitPerFamily;
+    return values.isLimitPerFamily;
   }
 
   public boolean isReversed() {
-    return isReversed;
+    return values.isReversed;
   }
 
   public long getRowLimit() {
-    return rowLimit;
+    return values.rowLimit;
   }
 }

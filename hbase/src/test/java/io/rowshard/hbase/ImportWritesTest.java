@@ -49,11 +49,7 @@ final class ImportWritesTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster =
-        LocalCluster.builder(directory)
-            .serverCount(3)
-            .basePort(Integer.getInteger("rowshard.test.basePort", 20_000))
-            .build();
+    cluster = TestClusters.buildCluster(directory);
     cluster.start();
   }
 

@@ -59,11 +59,7 @@ final class RowshardAdminTest {
     Configuration configuration = HBaseConfiguration.create();
     String quorum = System.getProperty(RealHBaseTest.ADDRESS_PROPERTY);
     if (quorum == null) {
-      cluster =
-          LocalCluster.builder(directory)
-              .serverCount(3)
-              .basePort(Integer.getInteger("rowshard.test.basePort", 20_000))
-              .build();
+      cluster = TestClusters.buildCluster(directory);
       cluster.start();
       configuration.set("hbase.client.connection.impl", RowshardConnection.class.getName());
       configuration.set(RowshardConnection.BOOTSTRAP_SERVERS_KEY, cluster.getBootstrapServers());

@@ -94,11 +94,7 @@ final class RowshardConnectionTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster =
-        LocalCluster.builder(directory)
-            .serverCount(3)
-            .basePort(Integer.getInteger("rowshard.test.basePort", 20_000))
-            .build();
+    cluster = TestClusters.buildCluster(directory);
     cluster.start();
     connection = ConnectionFactory.createConnection(createConfiguration());
     nativeClient = RowshardClient.connect(cluster.getBootstrapServers());

@@ -79,11 +79,7 @@ final class SchemaChangeTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster =
-        LocalCluster.builder(directory)
-            .serverCount(3)
-            .basePort(Integer.getInteger("rowshard.test.basePort", 20_000))
-            .build();
+    cluster = TestClusters.buildCluster(directory);
     cluster.start();
     connection = openConnection();
     admin = connection.getAdmin();

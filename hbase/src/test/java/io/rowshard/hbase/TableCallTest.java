@@ -97,11 +97,7 @@ final class TableCallTest {
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster =
-        LocalCluster.builder(directory)
-            .serverCount(3)
-            .basePort(Integer.getInteger("rowshard.test.basePort", 20_000))
-            .build();
+    cluster = TestClusters.buildCluster(directory);
     cluster.start();
     connection = ConnectionFactory.createConnection(createConfiguration());
     asyncConnection = ConnectionFactory.createAsyncConnection(createConfiguration()).join();
