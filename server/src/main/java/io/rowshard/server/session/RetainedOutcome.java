@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.rowshard.protocol.client.CompoundResult;
 import io.rowshard.protocol.client.WriteOutcome;
+import java.util.Arrays;
 
 /**
  * The result of a read-modify-write, kept until its client acknowledges it.
@@ -112,5 +113,12 @@ public record RetainedOutcome(
     if (rowKey.length > 0) {
       target.writeShort(rowKey.length).writeBytes(rowKey);
     }
+  }
+
+  /** Returns whether this may be the outcome of one of the ascending {@code unknownSequences}. */
+  boolean isListed(long[] unknownSequences) {
+    return isFloor()
+        ? unknownSequences.length > 0 && unknownSequences[0] <= sequence
+        : Arrays.binarySearch(unknownSequences, sequence) >= 0;
   }
 }

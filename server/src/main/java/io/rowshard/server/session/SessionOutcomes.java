@@ -2,6 +2,7 @@ package io.rowshard.server.session;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -55,6 +56,25 @@ final class SessionOutcomes {
     int index =
         Collections.binarySearch(Lists.transform(outcomes, RetainedOutcome::sequence), sequence);
     return index < 0 ? null : outcomes.get(index);
+  }
+
+  /** See {@link RangeSessions#findAcknowledgedIntervals}. {@code unknownSequences} is not empty. */
+  List<SequenceInterval> findAcknowledgedIntervals(long sequence, long[] unknownSequences) {
+    List<SequenceInterval> intervals = new ArrayList<>();
+    long endSequence = unknownSequences[0];
+    for (RetainedOutcome outcome : outcomes) {
+      if (outcome.sequence() >= endSequence
+          && outcome.sequence() < sequence
+          && !outcome.isListed(unknownSequences)) {
+        int nextIndex = -Arrays.binarySearch(unknownSequences, outcome.sequence()) - 1;
+        endSequence =
+            nextIndex == unknownSequences.length
+                ? sequence
+                : Math.min(sequence, unknownSequences[nextIndex]);
+        intervals.add(new SequenceInterval(unknownSequences[nextIndex - 1] + 1, endSequence));
+      }
+    }
+    return intervals;
   }
 
   void add(RetainedOutcome outcome) {
