@@ -43,6 +43,26 @@ meanwhile. A dozen early servers then supply all others, four at a time each.
 Neither change is a shown gain, so both were removed again; commit 07e0e70 has them. The cure would be to apply a peer's complete answer at once. That needs a proof
 that the peer is at least as recent as every earlier page, and was not built.
 
+## A rack's loss, when commits are slow
+
+On 300 machines, a rack was evicted in three batches within 1.3 s. The owners that the byte rate covered fenced 50 ms after the first. Most others got their assignments **2.2 to 2.7 s after their batch had committed**,
+and their clients got the map no earlier. Each batch took 0.5 to 1.1 s, and every response waited for all changes before it: the referral, and then the remainder, which was large again if another batch had come.
+
+| `MapReferralTest`: 30 of 90 model servers, 0.3 ms for each record of a commit | From the last eviction's commit until every survivor has its map and assignments, ms: at once; in three steps |
+|---|---|
+| Before | 1,064; 770 to 924 |
+| A response that finds no source is built at once, without its page. After its commit, the referral and then the response itself wait for no other. | 1; 624 to 626 |
+| Also, servers' commits stay queued while a batch with 1,000 or more changes of the map commits | 1; 1 |
+
+The second change matters because the next batch starts before the servers of the previous one have watched again. Their watches then found the first opens among the uncommitted changes.
+The model's peers answer at once, so on machines each of the two or three rounds adds its round trips. Neither change alters a message.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Assignments without the map | An owner could miss a table's change, and clients would still wait for the map. |
+| Routes without their keys, at a quarter of the size | Each receiver must be known to have the range, which pages that omit replaced entries do not show. |
+| A higher byte rate | The rack's routes are 110 MB for 200 servers, which take these machines two CPU seconds to send. |
+
 ## Why the simulation of 1,000 servers ran out of heap
 
 | Cause | Size | Change |

@@ -53,6 +53,9 @@ import java.util.function.Function;
 
 /** The state and the components of one term. All of it is discarded when the term ends. */
 final class ActiveCoordinator implements GroupCommitter.Listener {
+  /** Such a batch takes about 100 ms, so the servers can watch again before it has committed. */
+  private static final int MIN_ROUTE_BATCH_ENTRY_COUNT = 1_000;
+
   private static final int TICKS_PER_STALL_TIMEOUT = 15;
   private static final int TICKS_PER_PAUSE = 3;
 
@@ -84,6 +87,15 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final CommitQueue commitQueue;
   private final WatchService watches;
   private final AdminService admin;
+
+  /** At the start of the latest batch. */
+  private long batchMapVersion;
+
+  /**
+   * Whether a batch that reassigns many ranges is committing. The servers' commits wait meanwhile,
+   * or every watch that arrives would wait for a further batch with their changes.
+   */
+  private boolean isRouteBatchCommitting;
 
   /** {@code stepDown} receives the reason, and must call {@link #close}. */
   ActiveCoordinator(
@@ -168,7 +180,9 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     commitQueue =
         new CommitQueue(
             loop,
-            () -> metadata.getPendingWriteBytes() >= config.getTransactionBytes() / 2,
+            () ->
+                isRouteBatchCommitting
+                    || metadata.getPendingWriteBytes() >= config.getTransactionBytes() / 2,
             (request, responder) -> {
               commits.handleCommit(request, responder);
               finishCall();
@@ -247,6 +261,16 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   public void onBatchStart() {
     admin.advanceCommands();
     watches.publishChanges();
+    long mapVersion = metadata.getMap().getVersion();
+    if (mapVersion - batchMapVersion >= MIN_ROUTE_BATCH_ENTRY_COUNT) {
+      isRouteBatchCommitting = true;
+      committer.runAfterCommit(
+          () -> {
+            isRouteBatchCommitting = false;
+            commitQueue.resumeCommits();
+          });
+    }
+    batchMapVersion = mapVersion;
     commitQueue.resumeCommits();
   }
 

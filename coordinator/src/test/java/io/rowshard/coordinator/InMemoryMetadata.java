@@ -32,6 +32,9 @@ final class InMemoryMetadata {
   long version;
   long maxBatchBytes;
 
+  /** Added to a commit's latency for each of its writes. */
+  long nanosPerWrite;
+
   /** The last version that the coordinator with index 2 can sync. */
   long maxSyncedVersion = Long.MAX_VALUE;
 
@@ -92,7 +95,8 @@ final class InMemoryMetadata {
                   .mapToLong(write -> write.value() == null ? 0 : write.value().size())
                   .sum());
       CompletableFuture<Long> result = new CompletableFuture<>();
-      process.schedule(LATENCY_NANOS, () -> applyWrites(writes, result));
+      process.schedule(
+          LATENCY_NANOS + nanosPerWrite * writes.size(), () -> applyWrites(writes, result));
       return result;
     }
 

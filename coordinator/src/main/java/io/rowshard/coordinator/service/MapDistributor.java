@@ -1,15 +1,16 @@
 package io.rowshard.coordinator.service;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
-import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.proto.WatchRequest;
 import io.rowshard.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +38,18 @@ final class MapDistributor {
    * An update in transit. The receiver's next watch acknowledges it.
    *
    * @param peer the source, or null for the coordinator
+   * @param mapVersion the version that the coordinator's page completes, or 0
    */
-  record Transfer(@Nullable Log peer, int sizeBytes, long deadlineNanos) {}
+  record Transfer(@Nullable Log peer, int sizeBytes, long mapVersion) {}
 
   private final EventLoop loop;
   private final CoordinatorConfig config;
   private final Metadata metadata;
   private final Map<Log, Transfer> transfersByReceiver = new LinkedHashMap<>();
+
+  /** For the transfers whose response has been sent, in ascending order. */
+  private final Map<Log, Long> deadlinesNanosByReceiver = new LinkedHashMap<>();
+
   private int directTransferCount;
   private long directTransferBytes;
 
@@ -66,21 +72,53 @@ final class MapDistributor {
     if (directTransferBytes >= MAX_TRANSFER_BYTES && page.isLarge()) {
       return null;
     }
+    Transfer direct =
+        new Transfer(null, sizeBytes, page.complete() ? metadata.getMap().getVersion() : 0);
     // A server that already holds most of an update would never finish it while the map changes.
     boolean isRemainder = request.getPendingMap() && !page.isLarge();
     if (sizeBytes < MIN_REFERRED_PAGE_BYTES
         || isRemainder
         || !request.getAcceptsReferral()
         || tryChargeBudget(sizeBytes)) {
-      return addTransfer(receiver, null, sizeBytes);
+      return addTransfer(receiver, direct);
     }
-    Log peer = findPeer(request.getMapVersion());
-    return peer != null || directTransferCount < FAN_OUT
-        ? addTransfer(receiver, peer, sizeBytes)
-        : null;
+    // A source must have at least half of the missing changes.
+    Transfer referral =
+        startReferral(receiver, (request.getMapVersion() + metadata.getMap().getVersion()) / 2 + 1);
+    return referral == null && directTransferCount < FAN_OUT
+        ? addTransfer(receiver, direct)
+        : referral;
+  }
+
+  /**
+   * Starts a transfer from a server that has {@code minVersion}, or returns null if none is free.
+   */
+  @Nullable Transfer startReferral(Log receiver, long minVersion) {
+    return streamSources(minVersion)
+        .filter(log -> log.mapTransferCount < FAN_OUT)
+        .findFirst()
+        .map(peer -> addTransfer(receiver, new Transfer(peer, 0, 0)))
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether a server has {@code mapVersion}, or is about to get it from the coordinator.
+   */
+  boolean isAvailableFromPeers(long mapVersion) {
+    return transfersByReceiver.values().stream().anyMatch(each -> each.mapVersion() == mapVersion)
+        || streamSources(mapVersion).findAny().isPresent();
+  }
+
+  /** Call this when the response to {@code receiver} is sent, which may follow a long commit. */
+  void startTimeout(Log receiver) {
+    if (transfersByReceiver.containsKey(receiver)) {
+      deadlinesNanosByReceiver.putIfAbsent(
+          receiver, loop.getMonotonicNanos() + TRANSFER_TIMEOUT_NANOS);
+    }
   }
 
   void endTransfer(Log receiver) {
+    deadlinesNanosByReceiver.remove(receiver);
     Transfer transfer = transfersByReceiver.remove(receiver);
     if (transfer != null) {
       countTransfer(transfer, -1);
@@ -89,8 +127,8 @@ final class MapDistributor {
 
   void expireTransfers() {
     long nowNanos = loop.getMonotonicNanos();
-    transfersByReceiver.entrySet().stream()
-        .filter(entry -> entry.getValue().deadlineNanos() <= nowNanos)
+    deadlinesNanosByReceiver.entrySet().stream()
+        .takeWhile(entry -> entry.getValue() <= nowNanos)
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::endTransfer);
@@ -108,27 +146,20 @@ final class MapDistributor {
     return true;
   }
 
-  /** Returns a free source that has at least half of the missing changes. */
-  private @Nullable Log findPeer(long sinceVersion) {
-    long minVersion = (sinceVersion + metadata.getMap().getVersion()) / 2 + 1;
-    for (Server server : metadata.getServers()) {
-      Log log = server.log;
-      if (log != null
-          && log.appliedMapVersion >= minVersion
-          && log.isMapSource
-          && log.mapTransferCount < FAN_OUT
-          && server.isResponsive()
-          && !server.health.capacity().isSlow()) {
-        return log;
-      }
-    }
-    return null;
+  private Stream<Log> streamSources(long minVersion) {
+    return metadata.getServers().stream()
+        .filter(
+            server ->
+                server.log != null
+                    && server.log.appliedMapVersion >= minVersion
+                    && server.log.isMapSource
+                    && server.isResponsive()
+                    && !server.health.capacity().isSlow())
+        .map(server -> requireNonNull(server.log));
   }
 
-  private Transfer addTransfer(Log receiver, @Nullable Log peer, int sizeBytes) {
+  private Transfer addTransfer(Log receiver, Transfer transfer) {
     endTransfer(receiver);
-    Transfer transfer =
-        new Transfer(peer, sizeBytes, loop.getMonotonicNanos() + TRANSFER_TIMEOUT_NANOS);
     transfersByReceiver.put(receiver, transfer);
     countTransfer(transfer, 1);
     return transfer;

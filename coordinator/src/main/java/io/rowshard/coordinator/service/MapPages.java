@@ -44,6 +44,11 @@ final class MapPages {
     return new Page(MapUpdate.newBuilder().setVersion(sinceVersion).build().toByteString(), false);
   }
 
+  /** Returns a page that holds no entry, and completes the server's earlier ones. */
+  static Page createLastPage(long sinceVersion) {
+    return new Page(createEmptyPage(sinceVersion).encoding().concat(COMPLETE_SUFFIX), true);
+  }
+
   /**
    * Returns the entries above {@code sinceVersion}. A large page outlives later changes of the map,
    * and is then served as an incomplete one: its successor replaces the entries that changed.

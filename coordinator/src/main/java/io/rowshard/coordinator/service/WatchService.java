@@ -1,8 +1,10 @@
 package io.rowshard.coordinator.service;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
@@ -16,11 +18,13 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.StepTimer;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the long polls for the cluster map and for each log's assignments. */
 public final class WatchService {
@@ -35,12 +39,39 @@ public final class WatchService {
   private record Watch(
       WatchRequest request, Responder<WatchResponse> responder, long deadlineNanos) {}
 
+  /**
+   * A complete response without its page, which the server first fetches from a peer. A new
+   * response would wait for all changes since, and during a rack's failover each commit takes up to
+   * a second. To the server it is only a delayed response, because any other one discards it.
+   */
+  private static final class DeferredResponse {
+    final long mapVersion;
+
+    /** The fields that every response has. */
+    final WatchResponse.Builder header;
+
+    /** Encoded, so that all lists together take about as much memory as their records. */
+    final @Nullable ByteString assignments;
+
+    boolean isCommitted;
+
+    DeferredResponse(
+        long mapVersion, WatchResponse.Builder header, @Nullable ByteString assignments) {
+      this.mapVersion = mapVersion;
+      this.header = header;
+      this.assignments = assignments;
+    }
+  }
+
   private final EventLoop loop;
   private final Metadata metadata;
   private final GroupCommitter committer;
   private final MapPages pages;
   private final MapDistributor distributor;
   private final Map<Log, Watch> watches = new LinkedHashMap<>();
+
+  /** Not iterated. */
+  private final Map<Log, DeferredResponse> deferredResponses = new HashMap<>();
 
   /** Logs whose watch waits for a transfer of the map to end. */
   private final ObjectLinkedOpenHashSet<Log> queuedLogs = new ObjectLinkedOpenHashSet<>();
@@ -142,9 +173,12 @@ public final class WatchService {
       return;
     }
     queuedLogs.remove(log);
-    if (watch != null && log.isClosed()) {
-      watches.remove(log);
-      respondClosed(watch);
+    if (log.isClosed()) {
+      deferredResponses.remove(log);
+      if (watch != null) {
+        watches.remove(log);
+        respondClosed(watch);
+      }
     }
   }
 
@@ -163,13 +197,18 @@ public final class WatchService {
         && hasTickTerms(request)) {
       return true;
     }
+    DeferredResponse deferred = deferredResponses.get(log);
+    if (deferred != null && !expired && isUsable(deferred, request)) {
+      return !deferred.isCommitted || tryAdvanceDeferredResponse(log, watch, deferred);
+    }
+    deferredResponses.remove(log);
     MapPages.Page page = pages.getPage(request.getMapVersion());
-    WatchResponse.Builder response = WatchResponse.newBuilder();
+    WatchResponse.Builder response = createHeader(request);
     boolean isMapCurrent = request.getMapVersion() == metadata.getMap().getVersion();
     if (!isMapCurrent) {
       MapDistributor.Transfer transfer = distributor.startTransfer(log, request, page);
       if (transfer == null && !expired) {
-        return false;
+        return tryDeferResponse(log, request, response);
       }
       if (transfer == null || transfer.peer() != null) {
         page = MapPages.createEmptyPage(request.getMapVersion());
@@ -178,12 +217,69 @@ public final class WatchService {
         response.setMapSource(transfer.peer().server.info.getPeerAddress());
       }
     }
-    if (page.complete() && tag != request.getAssignmentTag()) {
-      response.setAssignments(AssignmentLists.buildList(metadata, log, tag));
+    watches.remove(log);
+    addEncodedFields(response, page, page.complete() ? encodeAssignments(log, request) : null);
+    committer.respondAfterCommit(
+        watch.responder(),
+        version -> {
+          distributor.startTimeout(log);
+          return response.setMetadataVersion(version).build();
+        });
+    return true;
+  }
+
+  private boolean tryDeferResponse(Log log, WatchRequest request, WatchResponse.Builder header) {
+    long mapVersion = metadata.getMap().getVersion();
+    if (!request.getAcceptsReferral() || !distributor.isAvailableFromPeers(mapVersion)) {
+      return false;
+    }
+    DeferredResponse deferred =
+        new DeferredResponse(mapVersion, header, encodeAssignments(log, request));
+    deferredResponses.put(log, deferred);
+    committer.runAfterCommit(
+        () -> {
+          header.setMetadataVersion(committer.getCommittedVersion());
+          deferred.isCommitted = true;
+          loop.execute(() -> evaluateWatch(log));
+        });
+    return true;
+  }
+
+  /** The last page must be at least as recent as the source of every earlier one. */
+  private boolean isUsable(DeferredResponse deferred, WatchRequest request) {
+    return request.getMapVersion() == deferred.mapVersion
+        || (request.getMapVersion() < deferred.mapVersion
+            && request.getAcceptsReferral()
+            && distributor.isAvailableFromPeers(deferred.mapVersion));
+  }
+
+  /** Sends a referral or, once the server has its map, the response itself. */
+  private boolean tryAdvanceDeferredResponse(Log log, Watch watch, DeferredResponse deferred) {
+    long serverMapVersion = watch.request().getMapVersion();
+    WatchResponse.Builder response = deferred.header.clone();
+    if (serverMapVersion == deferred.mapVersion) {
+      deferredResponses.remove(log);
+      addEncodedFields(response, MapPages.createLastPage(serverMapVersion), deferred.assignments);
+    } else {
+      MapDistributor.Transfer transfer = distributor.startReferral(log, deferred.mapVersion);
+      if (transfer == null) {
+        return false;
+      }
+      distributor.startTimeout(log);
+      response.setMapSource(requireNonNull(transfer.peer()).server.info.getPeerAddress());
+      addEncodedFields(response, MapPages.createEmptyPage(serverMapVersion), null);
     }
     watches.remove(log);
-    sendResponse(watch, response, page);
+    watch.responder().respond(response.build());
     return true;
+  }
+
+  /** Returns null if the server has the current assignments. */
+  private @Nullable ByteString encodeAssignments(Log log, WatchRequest request) {
+    long tag = AssignmentLists.computeTag(metadata, log);
+    return tag == request.getAssignmentTag()
+        ? null
+        : AssignmentLists.buildList(metadata, log, tag).toByteString();
   }
 
   private boolean hasTickTerms(WatchRequest request) {
@@ -191,28 +287,34 @@ public final class WatchService {
   }
 
   private void respondClosed(Watch watch) {
-    sendResponse(
-        watch,
-        WatchResponse.newBuilder().setLogClosed(true),
-        MapPages.createEmptyPage(watch.request().getMapVersion()));
-  }
-
-  private void sendResponse(Watch watch, WatchResponse.Builder response, MapPages.Page page) {
-    response.putAllSettings(metadata.getSettings().getTexts());
-    response.setClusterVersion(metadata.getClusterVersion().getNumber());
-    response.setTick(response.getLogClosed() ? 0 : metadata.getTick());
-    if (!hasTickTerms(watch.request())) {
-      response.addAllTickTerms(metadata.getTickTerms().terms());
-    }
-    // An unknown field is written verbatim, so the page is copied and not encoded again.
-    response.setUnknownFields(
-        UnknownFieldSet.newBuilder()
-            .addField(
-                WatchResponse.MAP_FIELD_NUMBER,
-                UnknownFieldSet.Field.newBuilder().addLengthDelimited(page.encoding()).build())
-            .build());
+    WatchResponse.Builder response = createHeader(watch.request()).setLogClosed(true).clearTick();
+    addEncodedFields(response, MapPages.createEmptyPage(watch.request().getMapVersion()), null);
     committer.respondAfterCommit(
         watch.responder(), version -> response.setMetadataVersion(version).build());
+  }
+
+  private WatchResponse.Builder createHeader(WatchRequest request) {
+    WatchResponse.Builder response =
+        WatchResponse.newBuilder()
+            .putAllSettings(metadata.getSettings().getTexts())
+            .setClusterVersion(metadata.getClusterVersion().getNumber())
+            .setTick(metadata.getTick());
+    if (!hasTickTerms(request)) {
+      response.addAllTickTerms(metadata.getTickTerms().terms());
+    }
+    return response;
+  }
+
+  /** An unknown field is written verbatim, so its bytes are copied and not encoded again. */
+  private static void addEncodedFields(
+      WatchResponse.Builder response, MapPages.Page page, @Nullable ByteString assignments) {
+    UnknownFieldSet.Builder fields =
+        UnknownFieldSet.newBuilder()
+            .mergeLengthDelimitedField(WatchResponse.MAP_FIELD_NUMBER, page.encoding());
+    if (assignments != null) {
+      fields.mergeLengthDelimitedField(WatchResponse.ASSIGNMENTS_FIELD_NUMBER, assignments);
+    }
+    response.setUnknownFields(fields.build());
   }
 
   public void close() {
