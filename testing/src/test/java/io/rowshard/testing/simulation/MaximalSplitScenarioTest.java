@@ -15,7 +15,6 @@ import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.admin.AsyncAdmin;
-import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.Test;
 /** Other mechanisms overlap a split into 30 to 64 parts. Durations are virtual. */
 @ForEachSeed
 final class MaximalSplitScenarioTest {
+  private static final int MIN_PART_COUNT = 30;
   private static final int SPLIT_ROWS_PER_SECOND = 10;
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(500);
   private static final List<byte[]> KEYS =
@@ -83,7 +83,7 @@ final class MaximalSplitScenarioTest {
 
   private void awaitSplit() {
     simulation.runUntil(() -> listParts().size() > 1);
-    assertThat(listParts()).hasSizeGreaterThan(Limits.MAX_SPLIT_PART_COUNT / 3);
+    assertThat(listParts()).hasSizeGreaterThanOrEqualTo(MIN_PART_COUNT);
   }
 
   private Row readRow(byte[] key) {
@@ -162,8 +162,7 @@ final class MaximalSplitScenarioTest {
   @Test
   void manySessionsCountOnceWhileNodesLosePower() {
     startLoad(100);
-    simulation.runUntil(() -> listParts().size() > 1);
-    assertThat(listParts()).hasSizeGreaterThan(2);
+    awaitSplit();
 
     for (int remaining = 3; remaining > 0; remaining--) {
       simulation.runFor(Duration.ofMillis(random.nextInt(100)));
