@@ -23,6 +23,7 @@ Add each new design entry or measurement to the index below.
 - [Lingered writes as datagrams](design/runtime/datagrams.md)
 - [The server's garbage collector](design/runtime/garbage-collector.md)
 - [Assumptions about libraries](design/runtime/library-assumptions.md)
+- [Code that a review proposed to delete](design/runtime/kept-code.md)
 - [The production runtime: sockets, tasks and pools](design/runtime/transport.md)
 
 ### Client
