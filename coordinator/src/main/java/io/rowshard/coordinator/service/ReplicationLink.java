@@ -33,7 +33,7 @@ final class ReplicationLink {
   /** No side takes writes during a change of roles, so each of its steps is polled faster. */
   private static final long TRANSITION_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** A switchover needs a standby that is this current, and is given up after twice as long. */
+  /** A switchover needs a standby that is this current, and is aborted after twice as long. */
   private static final long MAX_SWITCH_LAG_MILLIS = 10_000;
 
   private final ReplicationContext context;
@@ -69,7 +69,7 @@ final class ReplicationLink {
   /** While promoting: whether {@link #progress} was started after the last server had stopped. */
   private boolean isProgressFinal;
 
-  private String abortReason = "the promotion was given up";
+  private String abortReason = "the promotion was aborted";
 
   ReplicationLink(ReplicationContext context, Table table) {
     this.context = context;
@@ -345,7 +345,7 @@ final class ReplicationLink {
   }
 
   private void abortPromotion(String reason) {
-    LOG.warn("The promotion of table '{}' is given up: {}", table.describeName(), reason);
+    LOG.warn("The promotion of table '{}' is aborted: {}", table.describeName(), reason);
     abortReason = reason;
     setRole(Role.STANDBY, 0);
   }
