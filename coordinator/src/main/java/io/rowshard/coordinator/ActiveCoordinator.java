@@ -183,6 +183,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             () ->
                 isRouteBatchCommitting
                     || metadata.getPendingWriteBytes() >= config.getTransactionBytes() / 2,
+            this::hasOpeningRanges,
             (request, responder) -> {
               commits.handleCommit(request, responder);
               finishCall();
@@ -249,6 +250,11 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             .filter(server -> clocks.isVoteMissing(server.id))
             .map(server -> server.info.getPeerAddress())
             .toList());
+  }
+
+  private boolean hasOpeningRanges(int logId) {
+    Log log = metadata.getOpenLog(logId);
+    return log != null && log.openingRangeCount > 0;
   }
 
   private void evaluateHealth() {
