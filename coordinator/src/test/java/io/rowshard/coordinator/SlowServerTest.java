@@ -70,6 +70,49 @@ class SlowServerTest {
     assertThat(cluster.getCount("evictions")).isZero();
   }
 
+  /** The first row is a virtual machine whose host withholds 45% of the CPU. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.2, 0, 80, 30, 45",
+    "0.2, 0, 10, 100, 100",
+    "0.2, 0.2, 80, 100, 100",
+    "0.08, 0, 80, 100, 100"
+  })
+  void cpuPressureShedsLoadBeforeTheDelayIsHigh(
+      float pressure, float usualPressure, int delayMillis, int minCount, int maxCount) {
+    ControlPlane cluster = new ControlPlane(10, 1000);
+    cluster.servers.forEach(each -> each.health.getDelaysBuilder().setCpuPressure(usualPressure));
+    cluster.servers.get(0).health.getDelaysBuilder().setCpuPressure(pressure);
+    IntBinaryOperator delays = (index, rangeCount) -> index == 0 ? delayMillis : 10;
+
+    runWithDelays(cluster, 6, delays);
+    assertThat(cluster.countOpenRanges().get(0)).isBetween(minCount, maxCount);
+    runWithDelays(cluster, 120, delays);
+    assertThat(cluster.countOpenRanges().get(0)).isBetween(minCount, maxCount);
+    assertThat(cluster.getCount("evictions")).isZero();
+
+    cluster.servers.get(0).health.getDelaysBuilder().setCpuPressure(usualPressure);
+    runWithDelays(cluster, 60, (index, rangeCount) -> 10);
+    assertThat(cluster.countOpenRanges().get(0)).isGreaterThan(85);
+  }
+
+  @Test
+  void balancingWaitsUntilTheSurvivorsOfARackHaveCaughtUp() {
+    ControlPlane cluster =
+        new ControlPlane(12, 1200, UnaryOperator.identity(), index -> "rack-" + index % 3);
+    runWithDelays(cluster, 10, (index, rangeCount) -> index == 1 && rangeCount > 0 ? 2000 : 10);
+    runWithDelays(cluster, 40, (index, rangeCount) -> 10);
+    IntStream.of(0, 3, 6, 9).forEach(index -> cluster.serverMachines.get(index).cutPower());
+    runWithDelays(cluster, 1, (index, rangeCount) -> 10);
+    int moveCount = cluster.getCount("moves");
+
+    runWithDelays(cluster, 8, (index, rangeCount) -> 10);
+    assertThat(cluster.getCount("moves")).isEqualTo(moveCount);
+
+    runWithDelays(cluster, 60, (index, rangeCount) -> 10);
+    assertThat(cluster.countOpenRanges().get(1)).as("the mean is 150").isGreaterThan(125);
+  }
+
   @Test
   void overloadedServerShedsOnlyWhatItMust() {
     ControlPlane cluster = new ControlPlane(6, 120);
@@ -354,11 +397,11 @@ class SlowServerTest {
   }
 
   /**
-   * As on virtual machines, each of three servers shows 45% of CPU pressure under load, and {@code
+   * As on virtual machines, each of three servers shows 20% of CPU pressure under load, and {@code
    * idlePressure} without. It can serve 70 ranges, and a healthy server 180.
    */
   @ParameterizedTest
-  @CsvSource({"30, 0, 0", "30, 0.2, 0", "30, 0.2, 1.25", "150, 0, 0", "150, 0.2, 0.25"})
+  @CsvSource({"30, 0, 0", "30, 0.15, 0", "30, 0.15, 1.25", "150, 0, 0", "150, 0.15, 0.25"})
   void rackLossDoesNotOverloadServersThatShedForLackOfCpu(
       int serverCount, float idlePressure, double secondsPerServer) {
     ControlPlane cluster =
@@ -369,7 +412,7 @@ class SlowServerTest {
     IntBinaryOperator delays =
         (index, rangeCount) -> {
           boolean isStarved = starvedIndexes.contains(index);
-          float pressure = isStarved ? (rangeCount > 0 ? 0.45f : idlePressure) : 0;
+          float pressure = isStarved ? (rangeCount > 0 ? 0.2f : idlePressure) : 0;
           cluster.servers.get(index).health.getDelaysBuilder().setCpuPressure(pressure);
           return rangeCount > (isStarved ? 70 : 180) ? 500 : 10;
         };

@@ -35,8 +35,11 @@ public record Capacity(
   /** The lost share grows by this multiple of itself in a slow timeout. */
   private static final double LOSS_GROWTH_RATE = 1.7;
 
-  /** A server that cannot run for half of the time is slow at any load. */
-  private static final double LOSS_TO_PRESSURE_RATIO = 2;
+  /** The pressure omits stalls under 2 ms. At a third, a server is slow at any load. */
+  private static final double LOSS_TO_PRESSURE_RATIO = 3;
+
+  /** Healthy virtual machines differ by up to this much pressure. */
+  private static final double MIN_PRESSURE = 0.05;
 
   /** Pressure comes in bursts, so {@code trustedShare} falls at once and returns over this time. */
   private static final double TRUST_RETURN_TIMEOUTS = 15;
@@ -54,14 +57,20 @@ public record Capacity(
    * and with {@code loadShare} of the mean load.
    */
   Capacity addPressure(double elapsedTimeouts, double excessPressure, double loadShare) {
-    double lostShare = Math.min(1, LOSS_TO_PRESSURE_RATIO * excessPressure);
     double nextShare =
         Doubles.min(
-            lostShare < MIN_LOST_SHARE ? 1 : 1 - lostShare,
+            computeShareUnderPressure(excessPressure),
             trustedShare + elapsedTimeouts / TRUST_RETURN_TIMEOUTS,
             Math.max(trustedShare, loadShare + MAX_UNTESTED_SHARE));
     return new Capacity(
         share, delayScore, isShedding, severeTimeouts, avoidedDelayMillis, nextShare);
+  }
+
+  /** Returns the share that a server with {@code excessPressure} can serve promptly. */
+  static double computeShareUnderPressure(double excessPressure) {
+    return excessPressure < MIN_PRESSURE
+        ? 1
+        : Math.max(0, 1 - LOSS_TO_PRESSURE_RATIO * excessPressure);
   }
 
   /** Forgets the delays, but not {@code trustedShare}. */

@@ -60,6 +60,15 @@ record DelayLimits(
   }
 
   boolean isDelayHigh(Observation server) {
-    return server.delayMillis() > highMillis && server.rowsPerSecond() < busyRowsPerSecond;
+    return isDelayAbove(server, highMillis);
+  }
+
+  /** Returns whether the delay is in the slowest quarter, and at least half of a high one. */
+  boolean isDelayRaised(Observation server) {
+    return isDelayAbove(server, highMillis / HIGH_TO_QUARTILE_RATIO);
+  }
+
+  private boolean isDelayAbove(Observation server, long limitMillis) {
+    return server.delayMillis() > limitMillis && server.rowsPerSecond() < busyRowsPerSecond;
   }
 }

@@ -47,6 +47,9 @@ final class HealthPolicy {
    */
   private static final int REGAIN_QUARANTINES = 6;
 
+  /** With this much more CPU pressure than the median, 5% of the writes take over 150 ms. */
+  private static final double HIGH_PRESSURE = 0.1;
+
   /** The usual delay is averaged over this many slow timeouts, which exceed a failover's stall. */
   private static final int USUAL_DELAY_TIMEOUTS = 5;
 
@@ -228,11 +231,11 @@ final class HealthPolicy {
               /* delayMillis= */ 0,
               /* mayShed= */ false,
               /* isSevere= */ false);
-    } else if (delayLimits.isDelayHigh(member.observed)) {
+    } else if (delayLimits.isDelayHigh(member.observed) || isShortOfCpu(member)) {
       next =
           previous.addHighDelay(
               elapsedTimeouts / getTimeoutFactor(member),
-              member.observed.delayMillis(),
+              (int) Math.max(member.observed.delayMillis(), delayLimits.highMillis()),
               mayShed && !member.observed.leaving(),
               member.observed.lastDelayMillis() > delayLimits.severeMillis());
     } else {
@@ -245,12 +248,7 @@ final class HealthPolicy {
                 remainingNanos <= 0 ? 1 : (double) elapsedNanos / (elapsedNanos + remainingNanos));
       }
     }
-    next =
-        next.addPressure(
-            elapsedTimeouts,
-            member.observed.cpuPressure() - usualPressure,
-            // A range is indivisible, so a server of a small table may have none.
-            (member.observed.rangeCount() + 1) / (meanRangeCount + 1));
+    next = next.addPressure(elapsedTimeouts, getExcessPressure(member), getLoadShare(member));
     member.health = member.health.withCapacity(next);
     if (previous.isShedding() && !next.isShedding()) {
       quarantineServer(member, /* isCrash= */ false);
@@ -258,6 +256,27 @@ final class HealthPolicy {
     if (!next.isSlow() && usualDelayMillis > next.avoidedDelayMillis()) {
       restoreCapacity(member); // Its ranges wait for longer on their new owners.
     }
+  }
+
+  /**
+   * Returns whether the server has more load than its CPU pressure permits. That shows seconds
+   * before its delay is high, while planned moves are still fast.
+   */
+  private boolean isShortOfCpu(Member member) {
+    double pressure = getExcessPressure(member);
+    return pressure > HIGH_PRESSURE
+        && delayLimits.isDelayRaised(member.observed)
+        && Math.min(getLoadShare(member), member.health.capacity().share())
+            > Capacity.computeShareUnderPressure(pressure);
+  }
+
+  private double getExcessPressure(Member member) {
+    return member.observed.cpuPressure() - usualPressure;
+  }
+
+  /** Counts one range more, because a healthy server of a small table may have none. */
+  private double getLoadShare(Member member) {
+    return (member.observed.rangeCount() + 1) / (meanRangeCount + 1);
   }
 
   /** A log that commits nothing may wait for other servers, so only its own symptom applies. */

@@ -40,6 +40,11 @@ public final class RecoveryLoad {
     }
   }
 
+  /** Returns whether such a load is being recovered, or its backlog of writes may remain. */
+  public boolean isActive(long nowNanos) {
+    return lastLoadNanos != 0 && nowNanos - lastLoadNanos < WINDOW_NANOS;
+  }
+
   /** Returns when the server last received or advanced such a load, or 0 if not in this term. */
   long getLastLoadNanos() {
     return lastLoadNanos;

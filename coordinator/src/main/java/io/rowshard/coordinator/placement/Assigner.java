@@ -224,6 +224,17 @@ public final class Assigner {
     }
   }
 
+  /**
+   * Returns whether most servers are busy with recoveries. A planned move would add to their load,
+   * and stall its range for over a second.
+   */
+  boolean isRecoveryWidespread() {
+    long nowNanos = loop.getMonotonicNanos();
+    List<Server> servers = listServers(Server::isResponsive);
+    return 2 * servers.stream().filter(server -> server.recoveryLoad.isActive(nowNanos)).count()
+        > servers.size();
+  }
+
   /** A rack's servers are evicted in many rounds, each of which is small. */
   private int countRecentRecoveries() {
     long nowNanos = loop.getMonotonicNanos();

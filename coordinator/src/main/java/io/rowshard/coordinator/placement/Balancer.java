@@ -78,6 +78,9 @@ public final class Balancer {
     if (!config.applySettings(metadata.getSettings()).balancingEnabled()) {
       return;
     }
+    if (assigner.isRecoveryWidespread()) {
+      return;
+    }
     mergePlanner.colocateNeighbors();
     List<Server> servers = listParticipants();
     CostModel model = new CostModel(servers, assigner.getMovingRanges());
