@@ -411,6 +411,7 @@ final class SecuredClusterTest {
             Methods.ADMIN,
             Methods.GET_METRICS,
             Methods.FLUSH_RANGES,
+            Methods.VERIFY_STANDBY,
             Methods.UPLOAD_PART,
             Methods.DOWNLOAD_RUNS));
     assertCallsDenied("client", coordinatorPort, List.of(Methods.ADMIN, Methods.GET_METRICS));

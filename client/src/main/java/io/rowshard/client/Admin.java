@@ -100,6 +100,20 @@ public interface Admin {
   ReplicationStatus promoteStandby(String table);
 
   /**
+   * Compares the standby {@code table} with its primary while writes continue. Each page is
+   * compared at one position of the primary, and has the delivery timeout for itself.
+   */
+  ReplicationVerification verifyReplication(String table);
+
+  /**
+   * Makes the fenced former primary {@code table} a standby of its successor, which copies all its
+   * rows again. It returns once that copy has started.
+   *
+   * @return the name of a new snapshot of the fenced table, which has its unreplicated writes
+   */
+  String rejoinReplication(String table);
+
+  /**
    * Ends this side of the replication of {@code table}, which keeps its data and takes writes.
    *
    * @param force needed if both clusters could then take writes

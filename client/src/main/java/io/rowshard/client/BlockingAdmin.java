@@ -93,6 +93,16 @@ final class BlockingAdmin implements Admin {
   }
 
   @Override
+  public ReplicationVerification verifyReplication(String table) {
+    return Blocking.await(admin.getReplications().verifyReplication(table));
+  }
+
+  @Override
+  public String rejoinReplication(String table) {
+    return Blocking.await(admin.getReplications().rejoinReplication(table));
+  }
+
+  @Override
   public void deleteReplication(String table, boolean force) {
     Blocking.await(admin.getReplications().deleteReplication(table, force));
   }

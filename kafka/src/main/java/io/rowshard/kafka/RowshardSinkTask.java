@@ -6,10 +6,14 @@ import io.rowshard.client.FlushException;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.RowWriter;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.WriteResult;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.DataException;
@@ -31,11 +35,15 @@ public final class RowshardSinkTask extends SinkTask {
   /** Connect calls {@link #put} at least this often while records are pending. */
   private static final long POLL_TIMEOUT_MILLIS = 1;
 
+  /** Starts its thread at the first wait. */
+  private final ExecutorService standbyExecutor = Executors.newSingleThreadExecutor();
+
   private @Nullable RowshardClient client;
   private RowWriter writer;
   private RecordMapper mapper;
   private FailurePolicy failurePolicy;
   private WriteScheduler scheduler;
+  private @Nullable StandbyOffsets standbyOffsets;
   private long bufferBytes;
   private boolean hasRetainedFailures;
 
@@ -60,9 +68,12 @@ public final class RowshardSinkTask extends SinkTask {
             context.errantRecordReporter());
     client = RowshardClient.connect(config.createClientBuilder().build());
     writer = client.createWriter();
+    if (config.getBoolean(SinkConfig.AWAIT_STANDBY)) {
+      standbyOffsets = new StandbyOffsets(client::waitUntilStandbyApplied, standbyExecutor);
+    }
     scheduler =
         new WriteScheduler(
-            writer::tryWrite,
+            this::startWrite,
             (record, failure) -> {
               hasRetainedFailures = true;
               return failurePolicy.handleFailure(record, failure);
@@ -123,16 +134,20 @@ public final class RowshardSinkTask extends SinkTask {
                     partition,
                     (unused, current) ->
                         offset < current.offset() ? new OffsetAndMetadata(offset) : current));
-    return offsets;
+    return standbyOffsets == null ? offsets : standbyOffsets.confirmOffsets(offsets);
   }
 
   @Override
   public void close(Collection<TopicPartition> partitions) {
     scheduler.removePartitions(partitions);
+    if (standbyOffsets != null) {
+      standbyOffsets.removePartitions(partitions);
+    }
   }
 
   @Override
   public void stop() {
+    standbyExecutor.shutdownNow();
     if (client == null) {
       return;
     }
@@ -141,6 +156,18 @@ public final class RowshardSinkTask extends SinkTask {
     } catch (FlushException e) {
       LOG.debug("Stopped with failed or pending writes, whose offsets are not committed", e);
     }
+  }
+
+  private CompletableFuture<WriteResult> startWrite(Mutation mutation) {
+    StandbyOffsets offsets = standbyOffsets;
+    CompletableFuture<WriteResult> write = writer.tryWrite(mutation);
+    return offsets == null
+        ? write
+        : write.thenApply(
+            result -> {
+              offsets.recordWrite(mutation.getTable());
+              return result;
+            });
   }
 
   private void addRecord(SinkRecord record) {

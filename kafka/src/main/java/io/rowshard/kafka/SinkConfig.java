@@ -27,6 +27,7 @@ final class SinkConfig extends AbstractConfig {
   static final String TIMESTAMP = "rowshard.timestamp";
   static final String TOMBSTONES = "rowshard.tombstones";
   static final String EXACTLY_ONCE = "rowshard.exactly.once";
+  static final String AWAIT_STANDBY = "rowshard.await.standby";
   static final String IDEMPOTENCY_KEY = "rowshard.idempotency.key";
   static final String EVENT_TIME = "rowshard.event.time";
   static final String LINGER = "rowshard.linger.ms";
@@ -92,6 +93,14 @@ final class SinkConfig extends AbstractConfig {
             true,
             MEDIUM,
             "False writes puts and deletes without idempotency keys, so a replay repeats them.")
+        // Off because it needs a standby. With one, it makes the loss of a site lose no record; see
+        // journal/design/interfaces/standby.md.
+        .define(
+            AWAIT_STANDBY,
+            ConfigDef.Type.BOOLEAN,
+            false,
+            MEDIUM,
+            "True commits an offset only once the table's standby has its records too.")
         .define(
             IDEMPOTENCY_KEY,
             ConfigDef.Type.STRING,

@@ -62,9 +62,18 @@ final class ConnectCluster implements AutoCloseable {
   }
 
   static LocalCluster createRowshardCluster(Path directory, int serverCount) throws IOException {
-    return LocalCluster.builder(directory.resolve("rowshard"))
+    return createRowshardCluster(directory.resolve("rowshard"), serverCount, ROWSHARD_BASE_PORT);
+  }
+
+  static LocalCluster createStandbyCluster(Path directory) throws IOException {
+    return createRowshardCluster(directory.resolve("standby"), 3, ROWSHARD_BASE_PORT + 100);
+  }
+
+  private static LocalCluster createRowshardCluster(Path directory, int serverCount, int basePort)
+      throws IOException {
+    return LocalCluster.builder(directory)
         .serverCount(serverCount)
-        .basePort(ROWSHARD_BASE_PORT)
+        .basePort(basePort)
         .setting("memory", "384MiB")
         .setting("java-options", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-AlwaysPreTouch")
         .build();

@@ -47,6 +47,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ConnectIT {
   private static final int PHASE_EVENT_COUNT = 50_000;
   private static final int TASK_COUNT = 2;
+  private static final String STANDBY_MESSAGE = "No offset is committed";
   private static final String REDELIVERY_MESSAGE = "the task waits for Rowshard";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -74,6 +75,37 @@ final class ConnectIT {
   void deleteConnectors() throws Exception {
     for (String connector : connect.listConnectors()) {
       connect.sendCommand("DELETE", "/connectors/" + connector, Map.of());
+    }
+  }
+
+  @Test
+  void commitsOnlyOffsetsThatTheStandbyHas() throws Exception {
+    String topic = "replicated";
+    createTopicAndTable(topic, 1);
+    try (LocalCluster standby = ConnectCluster.createStandbyCluster(directory)) {
+      standby.start();
+      try (RowshardClient standbyClient = RowshardClient.connect(standby.getBootstrapServers())) {
+        standbyClient.admin().createReplication(topic, cluster.getBootstrapServers());
+        createBillingConnector(
+            topic, "rowshard.await.standby=true", "rowshard.delivery.timeout.ms=4000");
+        sendEvent(topic, "acme", 1, System.currentTimeMillis(), "5");
+        waitUntil("the first offset is committed", () -> connect.sumCommittedOffsets(topic) == 1);
+
+        for (LocalNode server : standby.getServers()) {
+          server.kill();
+        }
+        long warningCount = countLogLines(STANDBY_MESSAGE);
+        sendEvent(topic, "acme", 2, System.currentTimeMillis(), "7");
+        waitUntil("two waits have failed", () -> countLogLines(STANDBY_MESSAGE) > warningCount + 1);
+        assertThat(getRow(topic, "acme").getLong("cents")).isEqualTo(12);
+        assertThat(connect.sumCommittedOffsets(topic)).isEqualTo(1);
+
+        standby.start();
+        waitUntil("the second offset is committed", () -> connect.sumCommittedOffsets(topic) == 2);
+        standbyClient.admin().promoteStandby(topic);
+        assertThat(standbyClient.get(topic, "acme".getBytes(UTF_8)).orElseThrow().getLong("cents"))
+            .isEqualTo(12);
+      }
     }
   }
 

@@ -13,6 +13,10 @@ public final class Limits {
 
   public static final int MAX_ROW_KEY_BYTES = 4 << 10;
   public static final int MAX_COLUMN_NAME_BYTES = 1 << 10;
+
+  /** The most rows that a verification of a standby names. */
+  public static final int MAX_DIFFERING_ROW_COUNT = 100;
+
   public static final int MAX_IDEMPOTENCY_KEY_BYTES = 1 << 10;
   public static final int MAX_CELL_BYTES = 10 << 20;
 

@@ -53,6 +53,8 @@ import io.rowshard.protocol.proto.StandbyProgressResponse;
 import io.rowshard.protocol.proto.SweepRequest;
 import io.rowshard.protocol.proto.SweepResponse;
 import io.rowshard.protocol.proto.UploadPartRequest;
+import io.rowshard.protocol.proto.VerifyStandbyRequest;
+import io.rowshard.protocol.proto.VerifyStandbyResponse;
 import io.rowshard.protocol.proto.WatchRequest;
 import io.rowshard.protocol.proto.WatchResponse;
 import io.rowshard.protocol.rpc.Codec;
@@ -161,6 +163,15 @@ public final class Methods {
           new HeapLimitedCodec<>(ReadChangesRequest.getDescriptor(), ReadChangesRequest.parser()),
           Codec.of(ReadChangesResponse.parser()),
           MAX_MAP_REQUEST_BYTES);
+
+  public static final Method<VerifyStandbyRequest, VerifyStandbyResponse> VERIFY_STANDBY =
+      new Method<>(
+          63,
+          "VerifyStandby",
+          Role.ADMIN,
+          Codec.of(VerifyStandbyRequest.parser()),
+          Codec.of(VerifyStandbyResponse.parser()),
+          MAX_COMMAND_BYTES);
 
   public static final Method<StandbyPositionRequest, StandbyPositionResponse> GET_STANDBY_POSITION =
       new Method<>(

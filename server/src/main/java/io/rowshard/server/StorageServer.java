@@ -220,6 +220,11 @@ public final class StorageServer {
                 responder, host -> host.getChanges().handleRead(request, responder)));
     clientRpc.register(
         Methods.GET_STANDBY_POSITION, new StandbyPositionService(context)::handleRequest);
+    clientRpc.register(
+        Methods.VERIFY_STANDBY,
+        (request, responder) ->
+            server.dispatchRequest(
+                responder, host -> host.getStandbys().handleVerification(request, responder)));
     clientRpc.register(Methods.ADMIN, admin::forwardCommand);
     clientRpc.register(Methods.GET_METRICS, admin::getMetrics);
     peerRpc.register(Methods.FETCH_MAP, mapService::handleFetch);

@@ -181,9 +181,7 @@ final class PageApplication implements StandbySink.Page {
 
   private boolean isInSpan(Slice rowKey) {
     return !rowKey.isEmpty()
-        && rowKey.compare(ByteStrings.getSharedArray(span.getStartKey())) >= 0
-        && (span.getEndKey().isEmpty()
-            || rowKey.compare(ByteStrings.getSharedArray(span.getEndKey())) < 0);
+        && CopyPoints.containsRow(span.getStartKey(), span.getEndKey(), rowKey);
   }
 
   private void addEntry(Slice key, Slice version) {

@@ -3,6 +3,7 @@ package io.rowshard.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.ChangePage;
@@ -10,12 +11,15 @@ import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.Replication;
 import io.rowshard.protocol.proto.SourceCursor;
 import io.rowshard.protocol.proto.SourceProgress;
+import io.rowshard.protocol.proto.SourceProgress.CopyPoint;
 import io.rowshard.protocol.proto.SourceSpan;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.VerifyStandbyResponse;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.memtable.SourceSpans;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +110,20 @@ final class RangeStandby implements StandbySink {
   public Page startPage(SourceSpan span, ChangePage page, long watermarkMillis) {
     return new PageApplication(
         state, this, new SuffixResolver(state, resolver, loader), span, page, watermarkMillis);
+  }
+
+  @Override
+  public @Nullable CompletableFuture<VerifyStandbyResponse> compareState(
+      ByteString startKey, ByteString endKey, CopyPoint start, ChangePage page, int byteLimit) {
+    boolean isAtPage =
+        getCursors().current.listSpans(startKey, endKey).stream()
+            .map(SourceSpan::getProgress)
+            .allMatch(
+                progress ->
+                    progress.getPosition() == page.getPosition() && !progress.hasCopyPoint());
+    return isAtPage
+        ? StateComparison.comparePage(state, startKey, endKey, start, page.getState(), byteLimit)
+        : null;
   }
 
   private Cursors getCursors() {

@@ -1,11 +1,15 @@
 package io.rowshard.storage;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.ChangePage;
+import io.rowshard.protocol.proto.SourceProgress.CopyPoint;
 import io.rowshard.protocol.proto.SourceSpan;
+import io.rowshard.protocol.proto.VerifyStandbyResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a primary's pages to one open range of its standby. Each redo record has entries and the
@@ -47,4 +51,11 @@ public interface StandbySink {
 
   /** Starts to apply {@code page}, a successful answer for {@code span}. */
   Page startPage(SourceSpan span, ChangePage page, long watermarkMillis);
+
+  /**
+   * Compares the rows in {@code [startKey, endKey)} with the state of {@code page}, which begins at
+   * {@code start}. Returns null unless they are copied and at the page's position.
+   */
+  @Nullable CompletableFuture<VerifyStandbyResponse> compareState(
+      ByteString startKey, ByteString endKey, CopyPoint start, ChangePage page, int byteLimit);
 }

@@ -1,6 +1,5 @@
 package io.rowshard.storage;
 
-import io.rowshard.protocol.ByteStrings;
 import io.rowshard.protocol.proto.SourceProgress.CopyPoint;
 import io.rowshard.protocol.proto.StatePage;
 import io.rowshard.storage.entry.ByteBuilder;
@@ -30,20 +29,9 @@ final class StateMerge {
   /** Both pages begin at {@code start}. {@code localRows} needs only keys. */
   StateMerge(CopyPoint start, StatePage sourcePage, StatePage localRows) {
     this.start = start;
-    source = wrapEntries(sourcePage);
-    local = wrapEntries(localRows);
-    boolean endsLocally =
-        localRows.hasNext()
-            && (!sourcePage.hasNext()
-                || CopyPoints.sliceKey(localRows.getNext())
-                        .compare(CopyPoints.sliceKey(sourcePage.getNext()))
-                    <= 0);
-    end = endsLocally ? localRows.getNext() : sourcePage.hasNext() ? sourcePage.getNext() : null;
-  }
-
-  private static EntryCursor wrapEntries(StatePage page) {
-    byte[] bytes = ByteStrings.getSharedArray(page.getEntries());
-    return new EntryCursor().wrap(bytes, 0, bytes.length);
+    source = CopyPoints.wrapEntries(sourcePage);
+    local = CopyPoints.wrapEntries(localRows);
+    end = CopyPoints.findEarlierEnd(sourcePage, localRows);
   }
 
   /** Moves to the next entry, and returns false at the end. */

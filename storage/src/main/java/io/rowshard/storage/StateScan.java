@@ -6,6 +6,7 @@ import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.SourceProgress.CopyPoint;
 import io.rowshard.protocol.proto.StatePage;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.runtime.MemoryPool;
 import io.rowshard.segment.RunFiles.Priority;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
@@ -56,7 +57,12 @@ final class StateScan {
   /** Keeps every delete marker that a merge has not dropped yet. */
   private static final long MARKER_CUTOFF_MILLIS = Long.MIN_VALUE;
 
+  /** A large cell is held as it is stored, decompressed, merged, and in the page. */
+  private static final int CELL_COPY_COUNT = 4;
+
   private final EventLoop loop;
+  private final MemoryPool memory;
+  private final long rangeId;
   private final byte[] startRowKey;
   private final byte[] endRowKey;
   private final CopyPoint start;
@@ -71,6 +77,10 @@ final class StateScan {
   private final StatePage.Builder page = StatePage.newBuilder();
   private final CompletableFuture<StatePage> result = new CompletableFuture<>();
   private @Nullable FragmentMerger largeEntry;
+
+  /** The memory of the last large entry, whose cell stays in {@link #output}. */
+  private MemoryPool.@Nullable Reservation entryMemory;
+
   private long examinedBytes;
 
   /**
@@ -102,6 +112,8 @@ final class StateScan {
       int byteLimit,
       boolean isKeysOnly) {
     loop = state.engine.loop();
+    memory = state.engine.singlePageReads();
+    rangeId = state.rangeId;
     this.startRowKey = startRowKey.toByteArray();
     this.endRowKey = endRowKey.toByteArray();
     this.start = start;
@@ -118,6 +130,8 @@ final class StateScan {
     byte[] startKey = Collections.min(List.of(lowerBound, endKey), Arrays::compareUnsigned);
     Cutoffs cutoffs = state.clock.readRetentionCutoffs();
     cutoffMillis = cutoffs.getCutoffMillis(namespace);
+    page.setCutoffMillis(
+        Math.max(cutoffMillis, state.clock.readCutoffs().getCutoffMillis(namespace)));
     StorageConfig config = state.engine.config();
     memtables = state.getMemtables().stream().map(Memtable::openSnapshot).toList();
     List<EntrySource> sources = new ArrayList<>();
@@ -146,7 +160,12 @@ final class StateScan {
   }
 
   private void submitStep() {
-    loop.observe(loop.submit(EventLoop.Pool.READ, this::addEntries), this::handleStep, this::fail);
+    CompletableFuture<Void> grant =
+        entryMemory == null ? CompletableFuture.completedFuture(null) : entryMemory.awaitExcess();
+    loop.observe(
+        grant.thenCompose(unused -> loop.submit(EventLoop.Pool.READ, this::addEntries)),
+        this::handleStep,
+        this::fail);
   }
 
   private void handleStep(Step step) {
@@ -160,7 +179,7 @@ final class StateScan {
           loop.observe(
               Futures.collectAll(cursor.openFragments()), this::startLargeEntry, this::fail);
       case FINISHED -> {
-        memtables.forEach(MemtableSnapshot::close);
+        releaseResources();
         result.complete(
             page.setEntries(
                     UnsafeByteOperations.unsafeWrap(output.getArray(), 0, output.getLength()))
@@ -170,8 +189,19 @@ final class StateScan {
   }
 
   private void fail(IOException failure) {
-    memtables.forEach(MemtableSnapshot::close);
+    releaseResources();
     result.completeExceptionally(failure);
+  }
+
+  private void releaseResources() {
+    memtables.forEach(MemtableSnapshot::close);
+    releaseEntryMemory();
+  }
+
+  private void releaseEntryMemory() {
+    if (entryMemory != null) {
+      entryMemory.release();
+    }
   }
 
   private void startLargeEntry(List<FragmentSource> versions) {
@@ -179,7 +209,13 @@ final class StateScan {
     largeEntry =
         new FragmentMerger(
             columns.restrictSources(versions), Mode.COMPLETE, cutoffMillis, MARKER_CUTOFF_MILLIS);
-    submitStep();
+    FragmentSource.Footprint footprint = FragmentSource.Footprint.sum(versions);
+    releaseEntryMemory();
+    entryMemory =
+        memory.reserve(
+            rangeId,
+            footprint.bufferBytes() + (long) CELL_COPY_COUNT * footprint.maxDeferredBytes());
+    loop.observe(entryMemory.awaitGrant(), unused -> submitStep(), this::fail);
   }
 
   private boolean isAtPartialRow() {

@@ -15,7 +15,9 @@ import io.rowshard.protocol.proto.ChangeStream;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.Replication;
 import io.rowshard.protocol.proto.SourceProgress;
+import io.rowshard.protocol.proto.SourceProgress.CopyPoint;
 import io.rowshard.protocol.proto.SourceSpan;
+import io.rowshard.protocol.proto.VerifyStandbyResponse;
 import io.rowshard.protocol.stream.Positions;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.storage.RangeStore.Result;
@@ -31,6 +33,8 @@ import net.jqwik.api.ShrinkingMode;
 import net.jqwik.api.lifecycle.BeforeTry;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies one store to another in pages of a few bytes, while both change their runs. */
 class StandbyPageTest {
@@ -89,9 +93,82 @@ class StandbyPageTest {
     standby.showsTimestamps = true;
 
     assertThat(standby.scanAll()).isEqualTo(primary.scanAll());
+    VerifyStandbyResponse comparison = compareStores(1 + random.nextInt(400));
+    assertThat(comparison.getDifferenceCount()).isZero();
+    assertThat(comparison.getIdempotencyKeyCount()).isEqualTo(keyedWrites.size());
     assertThat(keyedWrites).isNotEmpty().allMatch(this::isDuplicateOnStandby);
     standby.closeAndAssertNoLeak();
     primary.closeAndAssertNoLeak();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 60, 10_000})
+  void comparisonFindsEachKindOfDifference(int byteLimit) throws IOException {
+    long timeMillis = SimulatedMachine.START_EPOCH_MILLIS;
+    for (String row : List.of("equal", "extra", "missing", "timestamp", "value")) {
+      for (int column = 0; column < 5; column++) {
+        primary.apply(TestMutation.put(row, "c" + column, timeMillis, "value"));
+      }
+    }
+    catchUp();
+    standby.apply(TestMutation.put("extra", "c2+", timeMillis, "value"));
+    standby.apply(TestMutation.put("extra row", "c", timeMillis, "value"));
+    standby.apply(TestMutation.deleteRow("missing"));
+    standby.apply(TestMutation.put("timestamp", "c4", timeMillis + 1, "value"));
+    standby.apply(TestMutation.put("value", "c0", timeMillis, "other"));
+    primary.apply(TestMutation.increment("key", "count", 1).withIdempotencyKey("event"));
+    primary.apply(TestMutation.deleteRow("key"));
+    applyPage(readPage(byteLimit + 1_000).toBuilder().clearChanges().build());
+
+    VerifyStandbyResponse comparison = compareStores(byteLimit);
+    assertThat(comparison.getDifferingRowKeysList())
+        .map(ByteString::toStringUtf8)
+        .containsOnly("extra", "extra row", "missing", "timestamp", "value", "key");
+    assertThat(comparison.getDifferenceCount()).isEqualTo(10);
+    assertThat(comparison.getCellCount()).isEqualTo(25);
+  }
+
+  @Test
+  void comparisonNeedsThePositionOfItsPage() throws IOException {
+    catchUp();
+    primary.apply(TestMutation.put("row", "c", "unreplicated"));
+
+    assertThat(
+            getSink()
+                .compareState(
+                    ByteString.EMPTY,
+                    ByteString.EMPTY,
+                    CopyPoint.getDefaultInstance(),
+                    readPage(100),
+                    100))
+        .isNull();
+  }
+
+  /** Returns the sum over all pages. The standby must have caught up. */
+  private VerifyStandbyResponse compareStores(int byteLimit) {
+    ChangeSource source = requireNonNull(primary.store.getChanges());
+    VerifyStandbyResponse.Builder sum = VerifyStandbyResponse.newBuilder();
+    VerifyStandbyResponse last = VerifyStandbyResponse.getDefaultInstance();
+    do {
+      ChangePage page =
+          ChangePage.newBuilder()
+              .setPosition(source.getCurrentPosition())
+              .setState(
+                  primary.simulation.await(
+                      source.readState(ChangeSpan.getDefaultInstance(), last.getNext(), byteLimit)))
+              .build();
+      last =
+          standby.simulation.await(
+              requireNonNull(
+                  getSink()
+                      .compareState(
+                          ByteString.EMPTY, ByteString.EMPTY, last.getNext(), page, byteLimit)));
+      sum.setCellCount(sum.getCellCount() + last.getCellCount())
+          .setIdempotencyKeyCount(sum.getIdempotencyKeyCount() + last.getIdempotencyKeyCount())
+          .setDifferenceCount(sum.getDifferenceCount() + last.getDifferenceCount())
+          .addAllDifferingRowKeys(last.getDifferingRowKeysList());
+    } while (last.hasNext());
+    return sum.build();
   }
 
   private static TestMutation createMutation(

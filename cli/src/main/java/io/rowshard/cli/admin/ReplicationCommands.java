@@ -4,7 +4,9 @@ import io.rowshard.cli.data.Output;
 import io.rowshard.client.Admin;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.ReplicationStatus;
+import io.rowshard.client.ReplicationVerification;
 import io.rowshard.client.RowshardException;
+import io.rowshard.protocol.Keys;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +117,43 @@ public final class ReplicationCommands {
                     .map(ReplicationCommands::describeLossWindow)
                     .orElse("no write was lost")),
         createJson(status));
+  }
+
+  @Command(
+      name = "verify",
+      description =
+          "Compares this cluster's standby with its primary, while writes continue. Exits with 1 if they differ.")
+  int verifyReplication(
+      @Parameters(paramLabel = "TABLE") String table, @Mixin AdminOptions options) {
+    ReplicationVerification result = options.query(admin -> admin.verifyReplication(table));
+    List<String> rowKeys = result.differingRowKeys().stream().map(Keys::escapeBytes).toList();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "compared %d cells and %d idempotency keys of table %s: %d differ"
+            .formatted(
+                result.cellCount(), result.idempotencyKeyCount(), table, result.differenceCount()));
+    rowKeys.forEach(key -> lines.add("differing row: " + key));
+    options.output.printResult(
+        String.join("\n", lines),
+        Output.createObject(
+            "cell_count", result.cellCount(),
+            "idempotency_key_count", result.idempotencyKeyCount(),
+            "difference_count", result.differenceCount(),
+            "differing_row_keys", rowKeys));
+    return result.differenceCount() == 0 ? 0 : 1;
+  }
+
+  @Command(
+      name = "rejoin",
+      description =
+          "Makes this cluster's fenced former primary a standby. A snapshot keeps its unreplicated writes.")
+  void rejoinReplication(
+      @Parameters(paramLabel = "TABLE") String table, @Mixin AdminOptions options) {
+    String snapshot = options.runChange(admin -> admin.rejoinReplication(table));
+    options.output.printResult(
+        "snapshot %s has the former primary's data, with its unreplicated writes\ntable %s is a standby; 'rowshard replication status' shows its copy"
+            .formatted(snapshot, table),
+        Map.of("snapshot", snapshot));
   }
 
   @Command(

@@ -104,7 +104,8 @@ final class ReplicationCommands {
         .setTable(info)
         .setStandby(table.record.getStandby())
         .setDrained(
-            ReplicationRoles.hasRole(info, Role.DRAINING) && findEnforcementWait(table) == null)
+            ReplicationRoles.hasRole(info, Role.DRAINING, Role.FENCED)
+                && findEnforcementWait(table) == null)
         .addAllSplitKeys(
             includesSplitKeys ? ConditionalTableChanges.listSplitKeys(table) : List.of());
     if (includesSplitKeys) {

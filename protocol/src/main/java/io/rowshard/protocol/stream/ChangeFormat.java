@@ -31,5 +31,8 @@ public final class ChangeFormat {
   public static final int CELL_EXPIRY_TIMESTAMP = 0x0800;
   public static final int NAME_LENGTH_MASK = 0x07ff;
 
+  /** A standby's response may exceed its limit by a few blocks, but not by a large cell. */
+  public static final int MAX_EXCESS_BYTES = 256 << 10;
+
   private ChangeFormat() {}
 }

@@ -3,10 +3,13 @@ package io.rowshard.server.standby;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.StandbyProgressRequest;
 import io.rowshard.protocol.proto.StandbyProgressResponse;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.VerifyStandbyRequest;
+import io.rowshard.protocol.proto.VerifyStandbyResponse;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.MemoryPool;
@@ -95,6 +98,29 @@ public final class StandbyService {
           }
         },
         context.loop().getMonotonicNanos() + MAX_GROUP_DELAY_NANOS);
+  }
+
+  public void handleVerification(
+      VerifyStandbyRequest request, Responder<VerifyStandbyResponse> responder) {
+    TableInfo table = context.map().getTable(request.getTableId());
+    Range range = ranges.find(request.getRangeId());
+    TablePuller puller = pullersByTableId.get(request.getTableId());
+    if (table != null && !ReplicationRoles.isStandby(table)) {
+      responder.fail(
+          Code.INVALID_ARGUMENT,
+          "table '%s' is no standby; verify in the standby's cluster".formatted(table.getName()));
+    } else if (!request.getEndKey().isEmpty()
+        && ByteString.unsignedLexicographicalComparator()
+                .compare(request.getStartKey(), request.getEndKey())
+            >= 0) {
+      responder.fail(Code.INVALID_ARGUMENT, "start_key must be below end_key");
+    } else if (range == null || puller == null || range.getTableId() != request.getTableId()) {
+      responder.fail(
+          Code.UNAVAILABLE,
+          "range %d does not follow a primary on this server".formatted(request.getRangeId()));
+    } else {
+      puller.addVerification(range, request, responder);
+    }
   }
 
   private static boolean isRequestedStandby(TableInfo table, StandbyProgressRequest request) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.ClusterMap;
@@ -17,8 +18,12 @@ import io.rowshard.protocol.proto.Replication;
 import io.rowshard.protocol.proto.SourceProgress;
 import io.rowshard.protocol.proto.SourceSpan;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.VerifyStandbyRequest;
+import io.rowshard.protocol.proto.VerifyStandbyResponse;
 import io.rowshard.protocol.rpc.ClusterNetwork;
+import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.protocol.stream.ChangeFormat;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.MemoryPool;
@@ -36,6 +41,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +62,8 @@ final class TablePuller {
 
   private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(60);
-  private static final int MIN_RESPONSE_BYTES = 32 << 10;
+  private static final long VERIFICATION_TIMEOUT_NANOS = SECONDS.toNanos(10);
+  private static final int MIN_RESPONSE_BYTES = 1 << 10;
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
   private static final int MAX_REQUEST_BYTES = Methods.READ_CHANGES.maxRequestBytes() / 2;
 
@@ -64,6 +71,10 @@ final class TablePuller {
   private record Pull(Range range, SourceRoutes.Part part) {
     SourceProgress getProgress() {
       return part.span().getProgress();
+    }
+
+    boolean isStartOf(Verification verification) {
+      return verification.startsIn(range, part.span());
     }
   }
 
@@ -88,6 +99,12 @@ final class TablePuller {
    * refusal.
    */
   private final Map<Range, Map<@Nullable Address, String>> problems = new HashMap<>();
+
+  /** From each server's last response. Not iterated. */
+  private final Map<Address, Integer> demandBytesByServer = new HashMap<>();
+
+  /** In their order of arrival. */
+  private final List<Verification> verifications = new ArrayList<>();
 
   private List<Range> ranges = List.of();
   private boolean isClosed;
@@ -139,25 +156,70 @@ final class TablePuller {
     return problems.getOrDefault(range, Map.of()).values().stream().findFirst().orElse("");
   }
 
+  void addVerification(
+      Range range, VerifyStandbyRequest request, Responder<VerifyStandbyResponse> responder) {
+    long nowNanos = loop.getMonotonicNanos();
+    verifications.add(
+        new Verification(range, request, responder, nowNanos + VERIFICATION_TIMEOUT_NANOS));
+    timer.runBy(nowNanos + STEP_DELAY_NANOS);
+  }
+
+  private void expireVerifications() {
+    for (Verification verification : verifications) {
+      Range range = verification.range;
+      if (range.getState() != Range.State.OPEN) {
+        verification.fail("is not open");
+      } else if (loop.getMonotonicNanos() > verification.deadlineNanos) {
+        String problem = findProblem(range);
+        verification.fail(
+            problem.isEmpty()
+                ? "is being copied, or is behind its primary"
+                : "does not advance: " + problem);
+      }
+    }
+    verifications.removeIf(Verification::isAnswered);
+  }
+
   private void sendRequests() {
+    expireVerifications();
     if (!isCurrent()) {
       return;
     }
     Map<Address, List<Pull>> pullsByServer = new LinkedHashMap<>();
     ranges.forEach(range -> routeSpans(range, pullsByServer));
-    int byteLimit =
-        (int)
-            Longs.constrainToRange(
-                memory.getLimitBytes() / Math.max(1, pullsByServer.size()),
-                MIN_RESPONSE_BYTES,
-                MAX_RESPONSE_BYTES);
     List<Address> servers = new ArrayList<>(pullsByServer.keySet());
     servers.sort(comparingLong(this::getDueNanos));
     for (Address server : servers) {
-      if (getDueNanos(server) <= loop.getMonotonicNanos()) {
-        new Call(server, requireNonNull(pullsByServer.get(server)), byteLimit).startCall();
+      List<Pull> pulls = requireNonNull(pullsByServer.get(server));
+      Verification verification =
+          verifications.stream()
+              .filter(each -> pulls.stream().anyMatch(pull -> pull.isStartOf(each)))
+              .findFirst()
+              .orElse(null);
+      long dueNanos = getDueNanos(server);
+      if (dueNanos <= loop.getMonotonicNanos()
+          || (verification != null && verification.isNew && dueNanos != Long.MAX_VALUE)) {
+        new Call(server, pulls, chooseByteLimit(server, servers.size()), verification).startCall();
       }
     }
+  }
+
+  /**
+   * A request holds its limit of memory for a whole round trip. With equal limits, the servers with
+   * little to send would delay one with a backlog, so each gets twice its last demand.
+   */
+  private int chooseByteLimit(Address server, int serverCount) {
+    long maxBytes =
+        Longs.constrainToRange(memory.getLimitBytes() / 2, MIN_RESPONSE_BYTES, MAX_RESPONSE_BYTES);
+    long minBytes =
+        Longs.constrainToRange(
+            memory.getLimitBytes() / 4 / serverCount, MIN_RESPONSE_BYTES, maxBytes);
+    long demandBytes = demandBytesByServer.getOrDefault(server, 0);
+    // Only a large cell can need more than the maximum.
+    return Ints.saturatedCast(
+        demandBytes > maxBytes + ChangeFormat.MAX_EXCESS_BYTES
+            ? demandBytes + maxBytes
+            : Longs.constrainToRange(2 * demandBytes, minBytes, maxBytes));
   }
 
   private long getDueNanos(Address server) {
@@ -198,6 +260,7 @@ final class TablePuller {
   void close() {
     isClosed = true;
     timer.close();
+    verifications.forEach(verification -> verification.fail("has stopped following its primary"));
     List.copyOf(channels.values()).forEach(RpcChannel::disconnect);
   }
 
@@ -206,6 +269,10 @@ final class TablePuller {
     private final Address server;
     private final List<Pull> pulls;
     private final int byteLimit;
+
+    /** It uses the state of the first span, unless that is being copied. */
+    private final @Nullable Verification verification;
+
     private final MemoryPool.Reservation reservation;
     private final long startNanos = loop.getMonotonicNanos();
     private final Map<Range, String> newProblems = new HashMap<>();
@@ -215,10 +282,9 @@ final class TablePuller {
     private long sendMillis;
 
     /** At most one span is copied at a time, and the others that need a copy wait unread. */
-    Call(Address server, List<Pull> candidates, int byteLimit) {
+    Call(Address server, List<Pull> candidates, int byteLimit, @Nullable Verification waiting) {
       this.server = server;
       this.byteLimit = byteLimit;
-      reservation = memory.reserve(tableId, byteLimit);
       List<Pull> copies =
           candidates.stream().filter(pull -> pull.getProgress().hasCopyPoint()).toList();
       Pull copy =
@@ -233,12 +299,25 @@ final class TablePuller {
                       copies.isEmpty()
                           ? null
                           : copies.get(loop.getRandom().nextInt(copies.size())));
+      verification = copy == null ? waiting : null;
+      Pull first =
+          copy != null || waiting == null
+              ? copy
+              : candidates.stream()
+                  .filter(pull -> pull.isStartOf(waiting))
+                  .findFirst()
+                  .orElseThrow();
+      if (waiting != null) {
+        waiting.isNew = false;
+      }
+      // A verification also reads a page of its own range, which has half of the limit.
+      reservation = memory.reserve(tableId, verification == null ? byteLimit : byteLimit * 3L / 2);
       // The spans that are furthest behind come first, because a response may omit the last ones.
       pulls =
           Stream.concat(
-                  Stream.ofNullable(copy),
+                  Stream.ofNullable(first),
                   candidates.stream()
-                      .filter(pull -> !pull.equals(copy) && !pull.getProgress().getRestarts())
+                      .filter(pull -> !pull.equals(first) && !pull.getProgress().getRestarts())
                       .sorted(comparingLong(pull -> pull.getProgress().getPosition())))
               .toList();
     }
@@ -266,6 +345,7 @@ final class TablePuller {
             if (response.getStreamMismatch()) {
               fail("server=" + server + " of the primary lacks this replication");
             } else {
+              demandBytesByServer.put(server, response.getDemandBytes());
               applyPages(response, 0);
             }
           },
@@ -294,7 +374,9 @@ final class TablePuller {
             .setEndKey(part.span().getEndKey())
             .setPosition(progress.getPosition())
             .setTermId(progress.getTermId());
-        if (index == 0 && progress.hasCopyPoint()) {
+        if (index == 0 && verification != null) {
+          span.setCopyPoint(verification.getStart());
+        } else if (index == 0 && progress.hasCopyPoint()) {
           span.setCopyPoint(progress.getCopyPoint());
         }
         sizeBytes += span.build().getSerializedSize();
@@ -331,10 +413,12 @@ final class TablePuller {
               (double) page.getChanges().size() + page.getState().getEntries().size());
           int nextIndex = index + 1;
           loop.observe(
-              pages.logPage(
-                  pull.range,
-                  sink.startPage(pull.part.span(), page, watermarkMillis),
-                  TablePuller.this::isCurrent),
+              pages
+                  .logPage(
+                      pull.range,
+                      sink.startPage(pull.part.span(), page, watermarkMillis),
+                      TablePuller.this::isCurrent)
+                  .thenCompose(unused -> verifyPage(pull, page)),
               unused -> applyPages(response, nextIndex),
               failure -> {
                 newProblems.put(
@@ -353,8 +437,14 @@ final class TablePuller {
           refreshRoutes();
         }
       }
-      hasBacklog |= pageCount > 0 && pageCount < pulls.size();
+      hasBacklog |= response.getDemandBytes() > 0 && pageCount < pulls.size();
       finish();
+    }
+
+    private CompletableFuture<?> verifyPage(Pull pull, ChangePage page) {
+      return verification != null && page.hasState() && isCurrent()
+          ? verification.comparePage(pull.part.span(), page, byteLimit / 2)
+          : CompletableFuture.completedFuture(null);
     }
 
     private void finish() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.cluster.ClusterMap;
@@ -20,6 +21,7 @@ import io.rowshard.protocol.proto.StatePage;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import io.rowshard.protocol.stream.ChangeFormat;
 import io.rowshard.protocol.stream.TickTerms;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.PeerIdentity;
@@ -163,7 +165,10 @@ public final class ChangeService {
     /** For each span, its range if that served changes when the position was sampled. */
     private final List<@Nullable Range> sampledRanges = new ArrayList<>();
 
+    private final long byteLimit;
     private long remainingBytes;
+    private long pageBytes;
+    private long stateBytes;
 
     /** The entries of the first span as of the closed position, if a standby has asked for them. */
     private @Nullable CompletableFuture<StatePage> state;
@@ -176,6 +181,7 @@ public final class ChangeService {
       this.request = request;
       this.responder = responder;
       this.releaseMemory = releaseMemory;
+      this.byteLimit = byteLimit;
       remainingBytes = byteLimit;
       // The estimate of the cluster time can be ahead of every clock, and so of later writes.
       response.setTimeMillis(clock.getTimestampMillis());
@@ -275,14 +281,26 @@ public final class ChangeService {
       return state.thenApply(
           entries -> {
             remainingBytes -= entries.getEntries().size();
+            stateBytes = entries.getEntries().size();
             return page.setState(entries);
           });
     }
 
     private void addPage(ChangePage.Builder page, boolean resumesCall) {
       remainingBytes -= SPAN_BYTES;
-      metrics.changeBytes.increment(page.getChanges().size());
-      response.addPages(page);
+      pageBytes += page.getChanges().size() + page.getState().getEntries().size();
+      // The state counts twice, because it gets half of the limit.
+      response.setDemandBytes(
+          Ints.saturatedCast(
+              Math.max(byteLimit - remainingBytes, pageBytes)
+                  + Math.min(stateBytes, byteLimit / 2)));
+      if (request.getReplicationId() != 0
+          && pageBytes - request.getByteLimit() > ChangeFormat.MAX_EXCESS_BYTES) {
+        remainingBytes = 0; // The standby must first reserve memory for this page.
+      } else {
+        metrics.changeBytes.increment(page.getChanges().size());
+        response.addPages(page);
+      }
       if (resumesCall) {
         steps.execute(this::readSpans);
       }

@@ -13,6 +13,7 @@ import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
 import io.rowshard.client.ReplicationStatus;
 import io.rowshard.client.ReplicationStatus.Role;
+import io.rowshard.client.ReplicationVerification;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.internal.admin.AsyncAdmin;
@@ -22,12 +23,14 @@ import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.bytecode.MeteredThread;
 import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.Violation.Kind;
+import io.rowshard.testing.history.ViolationError;
 import io.rowshard.testing.simulation.SeedRunner.Result;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -139,6 +142,7 @@ public final class StandbySimulation {
     simulation.runUntil(() -> pendingCommandCount == 0, CATCH_UP_TIMEOUT);
     Site standby = awaitCurrentStandby();
     Site primary = getPeer(standby);
+    verifyStandby(standby);
     if (choices.isChosen(0.5)) {
       switchOver(primary, standby);
     } else {
@@ -278,6 +282,7 @@ public final class StandbySimulation {
           LOG.info("Switching over to site={}", site);
           trackCommand(site.getReplications().promoteStandby(TABLE, /* force= */ false));
         });
+    scheduleRepeatedly(period, 4, () -> startVerification(choices.chooseElement(sites)));
     if (choices.isChosen(0.2)) {
       scheduleRepeatedly(
           period,
@@ -289,6 +294,36 @@ public final class StandbySimulation {
     if (choices.isChosen(0.7)) {
       crashAtRoleChanges();
     }
+  }
+
+  /** It may fail, as on a primary, but must find no difference. */
+  private void startVerification(Site site) {
+    site.getReplications()
+        .verifyReplication(TABLE)
+        .thenAccept(
+            result -> {
+              try {
+                checkVerification(site, result);
+              } catch (ViolationError e) {
+                simulation.fail(String.valueOf(e.getMessage()), e);
+              }
+            });
+  }
+
+  private void checkVerification(Site site, ReplicationVerification result) {
+    counts.add("standby.compared_cells", result.cellCount());
+    counts.add("standby.compared_keys", result.idempotencyKeyCount());
+    checkInvariant(
+        result.differenceCount() == 0,
+        Kind.WRONG_REPLICA,
+        "site=%s differs from its primary in rows %s",
+        site,
+        result.differingRowKeys().stream().map(HexFormat.of()::formatHex).toList());
+  }
+
+  private void verifyStandby(Site site) {
+    checkVerification(
+        site, repeatCall(site, () -> site.getReplications().verifyReplication(TABLE)));
   }
 
   private void trackCommand(CompletableFuture<?> command) {
@@ -458,6 +493,10 @@ public final class StandbySimulation {
         Site.RECOVERY_TIMEOUT);
     simulation.runFor(Duration.ofSeconds(1));
     verifyRefusal(primary);
+    simulation.await(primary.getReplications().rejoinReplication(TABLE), CATCH_UP_TIMEOUT);
+    awaitCurrentStandby();
+    verifyStandby(primary);
+    counts.increment("standby.rejoins");
   }
 
   private void verifyRefusal(Site site) {

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import io.rowshard.client.Admin;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
+import io.rowshard.client.ReplicationStatus;
+import io.rowshard.client.ReplicationVerification;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.WriteResult;
@@ -67,6 +70,11 @@ final class StandbyProcessTest {
       Row largeRow = eastClient.get(TABLE, LARGE_KEY).orElseThrow();
       Instant start = Instant.now();
       writeEventsUntil(eastClient, () -> getWatermark(westClient).orElseThrow().isAfter(start));
+      CompletableFuture<ReplicationVerification> verification =
+          CompletableFuture.supplyAsync(() -> westClient.admin().verifyReplication(TABLE));
+      writeEventsUntil(eastClient, verification::isDone);
+      assertThat(verification.join().differenceCount()).isZero();
+      assertThat(verification.join().cellCount()).isEqualTo(COUNTER_COUNT + 5);
       eastClient.flush();
       eastClient.waitUntilStandbyApplied(TABLE);
       int checkpointEvent = eventCount;
@@ -102,7 +110,28 @@ final class StandbyProcessTest {
       assertThat(westClient.get(TABLE, LARGE_KEY).orElseThrow().equals(largeRow))
           .as("the large row is equal")
           .isTrue();
+      rejoinCluster(east);
       west.checkNoProcessFailed();
+    }
+  }
+
+  private void rejoinCluster(TestCluster former) {
+    former.start(former.getNodes());
+    try (RowshardClient client = RowshardClient.connect(former.getBootstrapServers())) {
+      Admin admin = client.admin();
+      Waits.waitUntil(
+          "the former primary is fenced",
+          () ->
+              admin.getReplicationStatus(TABLE).orElseThrow().role()
+                  == ReplicationStatus.Role.FENCED);
+      Row fencedRow = client.get(TABLE, toBytes("counter-0")).orElseThrow();
+      admin.restoreSnapshot(admin.rejoinReplication(TABLE), TABLE, "fenced");
+      assertThat(client.get("fenced", toBytes("counter-0"))).contains(fencedRow);
+      Waits.waitUntil("the copy is complete", () -> getWatermark(client).isPresent());
+      assertThat(admin.verifyReplication(TABLE))
+          .isEqualTo(new ReplicationVerification(COUNTER_COUNT + 5, eventCount, 0, List.of()));
+      admin.switchOverToStandby(TABLE);
+      assertThat(client.write(createEvent(eventCount - 1)).join().isDuplicate()).isTrue();
     }
   }
 

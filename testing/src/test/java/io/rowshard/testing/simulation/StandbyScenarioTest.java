@@ -1,5 +1,6 @@
 package io.rowshard.testing.simulation;
 
+import io.rowshard.client.Append;
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createAppend;
@@ -19,8 +20,10 @@ import io.rowshard.client.Permission;
 import io.rowshard.client.Put;
 import io.rowshard.client.ReplicationStatus;
 import io.rowshard.client.ReplicationStatus.Role;
+import io.rowshard.client.ReplicationVerification;
 import io.rowshard.client.Row;
 import io.rowshard.client.RowshardException;
+import io.rowshard.client.SnapshotDescription;
 import io.rowshard.client.StartPosition;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.TableOptions;
@@ -688,13 +691,75 @@ class StandbyScenarioTest {
         .hasMessageContaining("is fenced");
 
     AsyncAdmin former = primary.getAdmin();
-    simulation.await(former.createSnapshot("fenced", List.of(TABLE)));
-    simulation.await(former.dropTable(TABLE));
-    simulation.await(former.getReplications().createReplication(TABLE, getAddress(cluster)));
+    assertFailure(admin.getReplications().rejoinReplication(TABLE), "its role is PRIMARY");
+    String snapshot = simulation.await(former.getReplications().rejoinReplication(TABLE));
+    assertFailure(former.getReplications().rejoinReplication(TABLE), "its role is STANDBY");
     assertThat(primary.readText("value")).isEqualTo("promoted");
-    simulation.await(former.restoreSnapshot("fenced", TABLE, "lost"));
+    simulation.await(former.restoreSnapshot(snapshot, TABLE, "lost"));
     assertThat(simulation.await(primary.observer.get("lost", KEY)).orElseThrow().getValue("value"))
         .isEqualTo(toBytes("unreplicated"));
+  }
+
+  @Test
+  void rejoinResumesAfterItsClientHasCrashed() {
+    fencePrimary();
+    ClientCore crashed = primary.addClient("crashed", Scenario.DELIVERY_TIMEOUT);
+    var unused = crashed.getAdmin().getReplications().rejoinReplication(TABLE);
+    simulation.runUntil(() -> primary.cluster.getMetadata().getRanges().size() > 1);
+    simulation.findMachine("crashed").cutPower();
+    String snapshot =
+        simulation.await(primary.getAdmin().getReplications().rejoinReplication(TABLE));
+
+    assertThat(simulation.await(primary.getAdmin().listSnapshots()))
+        .singleElement()
+        .returns(snapshot, SnapshotDescription::name);
+    assertThat(primary.readText("value")).isEqualTo("first");
+  }
+
+  @Test
+  void rejoinWithoutItsSuccessorNamesTheRemainingStep() {
+    fencePrimary();
+    partitionSites();
+
+    assertFailure(
+        primary.getAdmin().getReplications().rejoinReplication(TABLE),
+        "continue with 'replication create " + TABLE + " --source west-server-");
+    assertThat(simulation.await(primary.getAdmin().listSnapshots())).hasSize(1);
+  }
+
+  @Test
+  void verificationCountsEachCellAndKeyOnceAcrossUnequalRanges() {
+    createStandby();
+    simulation.await(primary.getAdmin().splitRange(TABLE, toBytes("row-3")));
+    simulation.await(admin.splitRange(TABLE, toBytes("row-6")));
+    for (int index = 0; index < 200; index++) {
+      Append append = new Append(TABLE, toBytes("row-" + index % 10)).idempotencyKey(toBytes("key-" + index));
+      primary.save(append.add("column-" + index, new byte[8 << 10]));
+    }
+    primary.save(new Delete(TABLE, KEY));
+    primary.flushTable();
+
+    assertThat(verifyStandby()).isEqualTo(new ReplicationVerification(200, 200, 0, List.of()));
+    assertFailure(primary.getAdmin().getReplications().verifyReplication(TABLE), "is no standby");
+    partitionSites();
+    assertFailure(admin.getReplications().verifyReplication(TABLE), "does not advance");
+  }
+
+  /** Only the standby's purge finds the row absent, and hashes its keys. */
+  @Test
+  void verificationAcceptsKeysThatOnlyTheStandbyHasHashed() {
+    createStandby();
+    partitionSites();
+    for (int index = 0; index < 150; index++) {
+      primary.save(createIncrement(1).idempotencyKey(toBytes("key-" + index)));
+    }
+    simulation.await(primary.getAdmin().startPurge(TABLE));
+    simulation.runFor(Duration.ofSeconds(3));
+    primary.save(new Delete(TABLE, KEY));
+    primary.network.heal();
+    simulation.await(primary.getAdmin().finishPurge(TABLE, progress -> {}));
+
+    assertThat(verifyStandby()).isEqualTo(new ReplicationVerification(0, 150, 0, List.of()));
   }
 
   @Test
@@ -726,6 +791,17 @@ class StandbyScenarioTest {
   private void createStandby() {
     simulation.await(admin.getReplications().createReplication(TABLE, getAddress(primary.cluster)));
     awaitWatermark();
+  }
+
+  private void fencePrimary() {
+    createStandby();
+    simulation.await(promoteStandby(/* force= */ true));
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  private ReplicationVerification verifyStandby() {
+    return simulation.await(
+        admin.getReplications().verifyReplication(TABLE), Duration.ofMinutes(5));
   }
 
   private ReplicationStatus getStatus() {

@@ -76,6 +76,8 @@ class StandbySimulationTest {
 
     assertThat(totals.get("standby.switchovers")).isPositive();
     assertThat(totals.get("standby.replayed_writes")).isPositive();
+    assertThat(totals.get("standby.compared_cells")).isPositive();
+    assertThat(totals.get("standby.compared_keys")).isPositive();
   }
 
   @ParameterizedTest

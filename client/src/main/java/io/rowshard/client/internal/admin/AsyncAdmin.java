@@ -22,7 +22,7 @@ public final class AsyncAdmin
 
   public AsyncAdmin(ClientContext context, Supplier<Cluster> cluster, Operations operations) {
     runner = new CommandRunner(context, cluster, operations);
-    replications = new AsyncReplications(runner, cluster, runner.getServerCalls());
+    replications = new AsyncReplications(this, cluster, runner.getServerCalls());
   }
 
   @Override

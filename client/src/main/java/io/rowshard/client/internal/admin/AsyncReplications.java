@@ -7,9 +7,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.ReplicationStatus;
 import io.rowshard.client.ReplicationStatus.Role;
+import io.rowshard.client.ReplicationVerification;
+import io.rowshard.client.RowshardException;
 import io.rowshard.client.internal.Operation;
 import io.rowshard.client.internal.routing.Cluster;
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
 import io.rowshard.protocol.proto.Replication;
@@ -18,12 +21,15 @@ import io.rowshard.protocol.proto.ReplicationReport;
 import io.rowshard.protocol.proto.StandbyPositionRequest;
 import io.rowshard.protocol.proto.StandbyPositionResponse;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.runtime.Address;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +41,14 @@ public final class AsyncReplications {
 
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
+  private final AsyncAdmin admin;
   private final CommandRunner runner;
   private final Supplier<Cluster> cluster;
   private final ServerCalls serverCalls;
 
-  AsyncReplications(CommandRunner runner, Supplier<Cluster> cluster, ServerCalls serverCalls) {
-    this.runner = runner;
+  AsyncReplications(AsyncAdmin admin, Supplier<Cluster> cluster, ServerCalls serverCalls) {
+    this.admin = admin;
+    runner = admin.getRunner();
     this.cluster = cluster;
     this.serverCalls = serverCalls;
   }
@@ -120,23 +128,108 @@ public final class AsyncReplications {
   }
 
   public CompletableFuture<Optional<ReplicationStatus>> getStatus(String table) {
-    AdminRequest.Builder request = AdminRequest.newBuilder();
-    request.getReplicationCommandBuilder().setTableName(table).getDescribeBuilder();
     return runner.runOperation(
         "getReplicationStatus of table=" + table,
         operation ->
-            operation.await(
-                runner.callCoordinator(operation, request).thenApply(AdminResponse::getReplication),
-                report -> {
-                  if (report.hasTable()) {
+            fetchReport(
+                operation,
+                table,
+                report ->
                     operation.complete(
                         report.getTable().hasReplication()
                             ? Optional.of(convertReport(report))
-                            : Optional.empty());
-                  } else {
-                    operation.fail(ErrorCode.TABLE_NOT_FOUND, "the table does not exist");
-                  }
-                }));
+                            : Optional.empty())));
+  }
+
+  private void fetchReport(
+      Operation<?> operation, String table, Consumer<ReplicationReport> continuation) {
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getReplicationCommandBuilder().setTableName(table).getDescribeBuilder();
+    operation.await(
+        runner.callCoordinator(operation, request).thenApply(AdminResponse::getReplication),
+        report -> {
+          if (report.hasTable()) {
+            continuation.accept(report);
+          } else {
+            operation.fail(ErrorCode.TABLE_NOT_FOUND, "the table does not exist");
+          }
+        });
+  }
+
+  public CompletableFuture<ReplicationVerification> verifyReplication(String table) {
+    return new StandbyVerifier(runner, cluster, serverCalls, requireNonNull(table, "table"))
+        .verifyTable();
+  }
+
+  /** Replaces a fenced table with a standby, and returns the name of its snapshot. */
+  public CompletableFuture<String> rejoinReplication(String table) {
+    requireNonNull(table, "table");
+    return runner
+        .<TableInfo>runOperation(
+            "rejoinReplication of table=" + table,
+            operation -> fetchReport(operation, table, report -> awaitFence(operation, report)))
+        .thenCompose(this::replaceFencedTable);
+  }
+
+  /** The snapshot must follow the last write that a server has taken. */
+  private static void awaitFence(Operation<TableInfo> operation, ReplicationReport report) {
+    TableInfo table = report.getTable();
+    if (!ReplicationRoles.hasRole(table, Replication.Role.FENCED)) {
+      operation.fail(
+          ErrorCode.INVALID_ARGUMENT,
+          table.hasReplication()
+              ? "its role is %s, and only a former primary that is FENCED can rejoin; it is fenced once it reaches its successor"
+                  .formatted(table.getReplication().getRole())
+              : "it has no replication");
+    } else if (report.getDrained()) {
+      operation.complete(table);
+    } else {
+      operation.pollAgain(POLL_INTERVAL_NANOS, "a server does not enforce the fence yet");
+    }
+  }
+
+  /** The replication's ID names the snapshot, so a repeated call resumes it. */
+  private CompletableFuture<String> replaceFencedTable(TableInfo fenced) {
+    String table = fenced.getName();
+    long replicationId = fenced.getReplication().getReplicationId();
+    String snapshot = "fenced-%016x".formatted(replicationId);
+    String sourceServers = String.join(",", fenced.getReplication().getPeerAddressesList());
+    return admin
+        .createSnapshot(snapshot, List.of(table), replicationId)
+        .thenCompose(
+            unused -> admin.changeTable("dropTable", table, current -> createDrop(fenced, current)))
+        .thenCompose(
+            unused ->
+                createReplication(table, sourceServers)
+                    .exceptionally(
+                        failure -> {
+                          Throwable cause =
+                              failure instanceof CompletionException ? failure.getCause() : failure;
+                          throw new RowshardException(
+                              cause instanceof RowshardException known
+                                  ? known.getCode()
+                                  : ErrorCode.TIMEOUT,
+                              "%s; the fenced table is now in snapshot=%s, so continue with 'replication create %s --source %s'"
+                                  .formatted(
+                                      requireNonNull(cause).getMessage(),
+                                      snapshot,
+                                      table,
+                                      sourceServers));
+                        }))
+        .thenApply(unused -> snapshot);
+  }
+
+  private static AdminRequest.Builder createDrop(TableInfo fenced, TableInfo current)
+      throws RpcException {
+    if (current.getTableId() != fenced.getTableId()
+        || current.getReplication().getReplicationId()
+            != fenced.getReplication().getReplicationId()) {
+      throw new RpcException(
+          RpcException.Code.INVALID_ARGUMENT, "another command has changed the fenced table");
+    }
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getDropTableBuilder().setTableId(fenced.getTableId());
+    return request;
   }
 
   /** Without {@code force}, this is a switchover. */

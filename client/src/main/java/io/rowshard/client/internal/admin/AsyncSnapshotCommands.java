@@ -22,9 +22,14 @@ public interface AsyncSnapshotCommands {
   CommandRunner getRunner();
 
   default CompletableFuture<Void> createSnapshot(String snapshot, List<String> tables) {
+    return createSnapshot(snapshot, tables, /* token= */ 0);
+  }
+
+  /** A call with the {@code token} of an earlier one resumes that. 0 selects a new token. */
+  default CompletableFuture<Void> createSnapshot(String snapshot, List<String> tables, long token) {
     CommandRunner runner = getRunner();
     AdminRequest.CreateSnapshot.Builder command =
-        AdminRequest.CreateSnapshot.newBuilder().setName(snapshot).addAllTableNames(tables);
+        AdminRequest.CreateSnapshot.newBuilder().setName(snapshot).addAllTableNames(tables).setToken(token);
     return runner.runCommand(
         "createSnapshot of snapshot=" + snapshot,
         operation -> {

@@ -292,7 +292,7 @@ public interface AsyncTableCommands {
                             .toList())));
   }
 
-  private CompletableFuture<Void> changeTable(
+  default CompletableFuture<Void> changeTable(
       String verb, String table, TableChange.CommandFactory factory) {
     CommandRunner runner = getRunner();
     TableChange change = new TableChange(runner, factory);

@@ -65,7 +65,7 @@ final class ServerCalls {
    * keep-alives. Only a new connection may be silent for a {@code timeoutNanos} that retries have
    * raised, because a power loss leaves any number of idle ones half-open.
    */
-  private <Q, R> CompletableFuture<R> callServer(
+  <Q, R> CompletableFuture<R> callServer(
       RpcChannel channel, Method<Q, R> method, Q request, long waitNanos, long timeoutNanos) {
     long silenceNanos =
         channel.isOpen() ? Math.min(timeoutNanos, tuning.requestTimeoutNanos()) : timeoutNanos;
