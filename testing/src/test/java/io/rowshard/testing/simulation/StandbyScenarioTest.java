@@ -1,6 +1,5 @@
 package io.rowshard.testing.simulation;
 
-import io.rowshard.client.Append;
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createAppend;
@@ -12,6 +11,7 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rowshard.client.Append;
 import io.rowshard.client.Change;
 import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
@@ -733,7 +733,8 @@ class StandbyScenarioTest {
     simulation.await(primary.getAdmin().splitRange(TABLE, toBytes("row-3")));
     simulation.await(admin.splitRange(TABLE, toBytes("row-6")));
     for (int index = 0; index < 200; index++) {
-      Append append = new Append(TABLE, toBytes("row-" + index % 10)).idempotencyKey(toBytes("key-" + index));
+      Append append =
+          new Append(TABLE, toBytes("row-" + index % 10)).idempotencyKey(toBytes("key-" + index));
       primary.save(append.add("column-" + index, new byte[8 << 10]));
     }
     primary.save(new Delete(TABLE, KEY));
