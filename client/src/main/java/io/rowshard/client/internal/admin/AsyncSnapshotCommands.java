@@ -29,7 +29,10 @@ public interface AsyncSnapshotCommands {
   default CompletableFuture<Void> createSnapshot(String snapshot, List<String> tables, long token) {
     CommandRunner runner = getRunner();
     AdminRequest.CreateSnapshot.Builder command =
-        AdminRequest.CreateSnapshot.newBuilder().setName(snapshot).addAllTableNames(tables).setToken(token);
+        AdminRequest.CreateSnapshot.newBuilder()
+            .setName(snapshot)
+            .addAllTableNames(tables)
+            .setToken(token);
     return runner.runCommand(
         "createSnapshot of snapshot=" + snapshot,
         operation -> {

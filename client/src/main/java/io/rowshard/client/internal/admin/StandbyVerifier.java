@@ -18,7 +18,7 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -38,7 +38,7 @@ final class StandbyVerifier {
   private final String description;
   private final CompletableFuture<ReplicationVerification> result = new CompletableFuture<>();
   private final Deque<VerifyStandbyRequest> pendingPages = new ArrayDeque<>();
-  private final SortedSet<ByteString> differingRowKeys =
+  private final NavigableSet<ByteString> differingRowKeys =
       new TreeSet<>(ByteString.unsignedLexicographicalComparator());
   private int runningCount;
   private long cellCount;
