@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides from where each server gets its update of the cluster map.
  *
- * <p>The coordinator sends updates itself as far as its byte rate allows, which covers a single
- * failover. Beyond that, it and every server that has the update send it to a few servers at a
- * time. The sources multiply in each round, so the rounds grow with the logarithm of the server
- * count.
+ * <p>The coordinator sends updates itself as far as its byte rate allows, which covers the loss of
+ * a rack among 300 servers. Beyond that, it and every server that has the update send it to a few
+ * servers at a time. The sources multiply in each round, so the rounds grow with the logarithm of
+ * the server count.
  */
 final class MapDistributor {
   /** The transfers from one source at a time. */
@@ -30,6 +30,11 @@ final class MapDistributor {
 
   /** Bounds the send buffers when many servers need megabytes that no peer can supply. */
   private static final long MAX_TRANSFER_BYTES = 32 << 20;
+
+  /**
+   * The token bucket holds the bytes of this many seconds. A referral costs several round trips.
+   */
+  private static final int BURST_SECONDS = 4;
 
   /** Frees the source of a transfer whose receiver has failed. */
   private static final long TRANSFER_TIMEOUT_NANOS = SECONDS.toNanos(1);
@@ -53,7 +58,7 @@ final class MapDistributor {
   private int directTransferCount;
   private long directTransferBytes;
 
-  /** A token bucket that holds one second of {@link CoordinatorConfig#mapBytesPerSecond}. */
+  /** A token bucket that refills at {@link CoordinatorConfig#mapBytesPerSecond}. */
   private double budgetBytes;
 
   private long refillNanos;
@@ -62,7 +67,7 @@ final class MapDistributor {
     this.loop = loop;
     this.config = config;
     this.metadata = metadata;
-    budgetBytes = config.mapBytesPerSecond();
+    budgetBytes = (double) BURST_SECONDS * config.mapBytesPerSecond();
     refillNanos = loop.getMonotonicNanos();
   }
 
@@ -137,7 +142,8 @@ final class MapDistributor {
   private boolean tryChargeBudget(int sizeBytes) {
     long nowNanos = loop.getMonotonicNanos();
     double rate = config.mapBytesPerSecond();
-    budgetBytes = Math.min(rate, budgetBytes + rate * (nowNanos - refillNanos) / 1e9);
+    budgetBytes =
+        Math.min(BURST_SECONDS * rate, budgetBytes + rate * (nowNanos - refillNanos) / 1e9);
     refillNanos = nowNanos;
     if (budgetBytes < sizeBytes) {
       return false;

@@ -4,9 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.cluster.RouteMoveCodec;
 import io.rowshard.protocol.proto.MapUpdate;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Encodes each page of the cluster map once for all the servers that ask for it. */
 final class MapPages {
@@ -26,11 +27,13 @@ final class MapPages {
     }
   }
 
+  private record Query(long sinceVersion, long maxRangeId) {}
+
   private record CachedPage(ByteString encoding, long version) {}
 
   private final ClusterMap map;
   private final long maxCacheBytes;
-  private final Long2ObjectMap<CachedPage> pagesByStartVersion = new Long2ObjectOpenHashMap<>();
+  private final Map<Query, CachedPage> pagesByQuery = new HashMap<>();
   private long cacheBytes;
   private long expiryNanos;
 
@@ -51,20 +54,23 @@ final class MapPages {
 
   /**
    * Returns the entries above {@code sinceVersion}. A large page outlives later changes of the map,
-   * and is then served as an incomplete one: its successor replaces the entries that changed.
+   * and is then served as an incomplete one: its successor replaces the entries that changed. See
+   * {@link RouteMoveCodec#encodeMoves} for {@code maxRangeId}.
    */
-  Page getPage(long sinceVersion) {
-    CachedPage cached = pagesByStartVersion.get(sinceVersion);
+  Page getPage(long sinceVersion, long maxRangeId) {
+    Query query = new Query(sinceVersion, maxRangeId);
+    CachedPage cached = pagesByQuery.get(query);
     if (cached == null
         || (cached.version() != map.getVersion() && cached.encoding().size() < LARGE_PAGE_BYTES)) {
-      MapUpdate update = map.getUpdate(sinceVersion, table -> true);
+      MapUpdate update =
+          RouteMoveCodec.encodeMoves(map.getUpdate(sinceVersion, table -> true), maxRangeId);
       cached =
           new CachedPage(
               update.toBuilder().clearComplete().build().toByteString(), update.getVersion());
       if (cacheBytes > maxCacheBytes) {
         clearCache();
       }
-      pagesByStartVersion.put(sinceVersion, cached);
+      pagesByQuery.put(query, cached);
       cacheBytes += cached.encoding().size();
     }
     boolean complete = cached.version() == map.getVersion();
@@ -80,7 +86,7 @@ final class MapPages {
   }
 
   private void clearCache() {
-    pagesByStartVersion.clear();
+    pagesByQuery.clear();
     cacheBytes = 0;
   }
 }

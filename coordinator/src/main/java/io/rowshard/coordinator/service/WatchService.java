@@ -202,7 +202,7 @@ public final class WatchService {
       return !deferred.isCommitted || tryAdvanceDeferredResponse(log, watch, deferred);
     }
     deferredResponses.remove(log);
-    MapPages.Page page = pages.getPage(request.getMapVersion());
+    MapPages.Page page = pages.getPage(request.getMapVersion(), request.getMaxRangeId());
     WatchResponse.Builder response = createHeader(request);
     boolean isMapCurrent = request.getMapVersion() == metadata.getMap().getVersion();
     if (!isMapCurrent) {

@@ -36,9 +36,15 @@ public final class ClusterMap {
   private RouteIndex routes = new RouteIndex(0);
   private PrunedTables prunedTables = PrunedTables.getDefaultInstance();
   private long version;
+  private long maxRangeId;
 
   public long getVersion() {
     return version;
+  }
+
+  /** Returns the highest range ID that any applied route had, or 0. */
+  public long getMaxRangeId() {
+    return maxRangeId;
   }
 
   public @Nullable ServerInfo getServer(int serverId) {
@@ -78,6 +84,9 @@ public final class ClusterMap {
       routes = routes.copy(update.getRoutesCount(), tableId -> true);
     }
     routes.putAll(update.getRoutesList());
+    for (RangeRoute route : update.getRoutesList()) {
+      maxRangeId = Math.max(maxRangeId, route.getRangeId());
+    }
     for (TableInfo table : update.getTablesList()) {
       TableInfo previous = tables.put(table.getTableId(), table);
       reindexEntry(previous == null ? 0 : previous.getMapVersion(), table.getMapVersion(), table);

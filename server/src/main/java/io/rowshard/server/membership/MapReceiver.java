@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.ClusterMap;
+import io.rowshard.protocol.cluster.RouteMoveCodec;
 import io.rowshard.protocol.proto.FetchMapRequest;
 import io.rowshard.protocol.proto.FetchMapResponse;
 import io.rowshard.protocol.proto.MapUpdate;
@@ -77,7 +78,8 @@ final class MapReceiver {
     return !hasFetchFailed;
   }
 
-  void addCoordinatorPage(MapUpdate page) {
+  void addCoordinatorPage(MapUpdate encodedPage) {
+    MapUpdate page = RouteMoveCodec.decodeMoves(encodedPage, map);
     if (!page.getComplete()) {
       addPendingPage(page);
       return;

@@ -203,6 +203,7 @@ public final class Membership {
               .setMapVersion(mapReceiver.getReceivedVersion())
               .setPendingMap(mapReceiver.hasPendingPages())
               .setAcceptsReferral(mapReceiver.acceptsReferral())
+              .setMaxRangeId(context.map().getMaxRangeId())
               .setAssignmentTag(assignmentTag)
               .setTickTermId(context.engine().getPositions().getTerms().getLastTermId())
               .setWaitMillis(host == null ? JOIN_WAIT_MILLIS : WATCH_WAIT_MILLIS);
