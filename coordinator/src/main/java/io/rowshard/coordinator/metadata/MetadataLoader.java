@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.runtime.EventLoop;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -14,9 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds a term's {@link Metadata}, most of it before the term starts. A standby keeps the file
- * references current, which take time in proportion to all files. It builds the rest speculatively
- * during each election. Confined to the event loop.
+ * Builds a term's {@link Metadata} before the term starts. A standby keeps it current, so a
+ * failover decodes only the records that have changed since the last refresh. Confined to the event
+ * loop.
  */
 public final class MetadataLoader implements MetadataStore.ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataLoader.class);
@@ -57,7 +58,7 @@ public final class MetadataLoader implements MetadataStore.ReplicaListener {
   private void refreshPeriodically(Preload current) {
     if (current.equals(preload)) {
       loop.observe(
-          submitTask(() -> current.refreshEntries(/* buildsMetadata= */ false)),
+          submitTask(current::refreshEntries),
           unused -> loop.schedule(REFRESH_INTERVAL_NANOS, () -> refreshPeriodically(current)));
     }
   }
@@ -66,7 +67,7 @@ public final class MetadataLoader implements MetadataStore.ReplicaListener {
   public void onElectionStart() {
     Preload current = preload;
     if (current != null && electionTask.isDone()) {
-      electionTask = submitTask(() -> current.refreshEntries(/* buildsMetadata= */ true));
+      electionTask = submitTask(current::refreshEntries);
     }
   }
 
@@ -101,23 +102,25 @@ public final class MetadataLoader implements MetadataStore.ReplicaListener {
 
   /** What has been built from one replica's entries. One background task at a time uses it. */
   private final class Preload {
-    private ManifestIndex index = new ManifestIndex();
+    private Map<String, ByteString> entries = Map.of();
 
-    /** Built from exactly the entries of {@link #index}. */
+    /** These take time in proportion to all files, so they outlast a {@link #metadata}. */
+    private FileReferences files = new FileReferences();
+
+    /** Has exactly {@link #entries}. */
     private @Nullable Metadata metadata;
 
-    @Nullable Void refreshEntries(boolean buildsMetadata) {
-      Map<String, ByteString> entries = localEntries.get();
+    @Nullable Void refreshEntries() {
       try {
-        replaceEntries(entries);
+        replaceEntries(localEntries.get());
       } catch (RuntimeException e) {
         LOG.warn("Cannot index the local replica of the metadata, which may be damaged", e);
         clearState();
         return null;
       }
       try {
-        if (buildsMetadata && !entries.isEmpty()) {
-          metadata = getOrBuildMetadata(entries);
+        if (!entries.isEmpty()) {
+          metadata = getOrBuildMetadata();
         }
       } catch (RuntimeException e) {
         LOG.debug("Cannot preload the local replica, which may be damaged or within a batch", e);
@@ -125,27 +128,44 @@ public final class MetadataLoader implements MetadataStore.ReplicaListener {
       return null;
     }
 
-    Metadata takeMetadata(Map<String, ByteString> entries) {
-      replaceEntries(entries);
-      Metadata result = getOrBuildMetadata(entries);
+    Metadata takeMetadata(Map<String, ByteString> termEntries) {
+      replaceEntries(termEntries);
+      if (metadata != null && !RecordLoader.hasAllRoutes(metadata)) {
+        metadata = null;
+      }
+      Metadata result = getOrBuildMetadata();
       clearState();
       return result;
     }
 
-    private void replaceEntries(Map<String, ByteString> entries) {
-      if (index.replaceEntries(entries)) {
+    private void replaceEntries(Map<String, ByteString> newEntries) {
+      List<EntryChange> changes = EntryChange.compareEntries(entries, newEntries);
+      entries = newEntries;
+      RecordLoader.updateFiles(files, changes);
+      if (metadata != null && !tryUpdateMetadata(metadata, changes)) {
         metadata = null;
       }
     }
 
-    private Metadata getOrBuildMetadata(Map<String, ByteString> entries) {
-      return metadata != null
-          ? metadata
-          : new Metadata(entries, index.getFiles(), () -> 0, heapBytes);
+    private static boolean tryUpdateMetadata(Metadata metadata, List<EntryChange> changes) {
+      try {
+        if (changes.stream().allMatch(RecordLoader::isIncremental)) {
+          RecordLoader.updateMetadata(metadata, changes);
+          return true;
+        }
+      } catch (RuntimeException e) {
+        LOG.debug("Cannot update the preload from entries that may be of mixed versions", e);
+      }
+      return false;
+    }
+
+    private Metadata getOrBuildMetadata() {
+      return metadata != null ? metadata : new Metadata(entries, files, () -> 0, heapBytes);
     }
 
     private void clearState() {
-      index = new ManifestIndex();
+      entries = Map.of();
+      files = new FileReferences();
       metadata = null;
     }
   }

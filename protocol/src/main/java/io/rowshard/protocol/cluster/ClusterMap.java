@@ -74,6 +74,15 @@ public final class ClusterMap {
     return routes.findRoute(rangeId);
   }
 
+  public int getRouteCount() {
+    return routes.getRouteCount();
+  }
+
+  /** Removes the route of a range, if any. No update reports that to a receiver. */
+  public void removeRoute(long rangeId) {
+    routes.removeRoute(rangeId);
+  }
+
   /** Applies a complete update, or the merge of an update's pages, that starts at this version. */
   public void apply(MapUpdate update) {
     for (ServerInfo server : update.getServersList()) {

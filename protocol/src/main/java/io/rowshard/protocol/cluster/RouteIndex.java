@@ -73,13 +73,17 @@ final class RouteIndex {
     return rowCount;
   }
 
+  int getRouteCount() {
+    return rowCount - replacedRowCount;
+  }
+
   int getFreeRowCount() {
     return versions.length - rowCount;
   }
 
   /** Returns whether {@link #copy} would free about half of the memory, or more. */
   boolean isMostlyUnused() {
-    return rowCount - replacedRowCount < versions.length / 2;
+    return getRouteCount() < versions.length / 2;
   }
 
   /** Returns whether routes were put in order of version, as {@link #findRowAfter} requires. */
@@ -192,6 +196,13 @@ final class RouteIndex {
   @Nullable RangeRoute findRoute(long rangeId) {
     int row = rowsByRangeId[findRangeSlot(rangeId)];
     return row == EMPTY_SLOT || isReplaced(row) ? null : getRoute(row);
+  }
+
+  void removeRoute(long rangeId) {
+    int row = rowsByRangeId[findRangeSlot(rangeId)];
+    if (row != EMPTY_SLOT) {
+      markReplaced(row);
+    }
   }
 
   /** Returns the first row above {@code version}, or the row count. */
