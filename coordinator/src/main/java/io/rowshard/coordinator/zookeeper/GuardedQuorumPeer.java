@@ -483,6 +483,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
     }
 
     private void prepareToFollow(long leaderId) {
+      database.takeVerification();
       formerLeaderId = leaderId;
       unfinishedAttempt = Stopwatch.createStarted();
       requestsSnapshot = database.needsSnapshot() || createRules().isOwnHistoryAbandoned();

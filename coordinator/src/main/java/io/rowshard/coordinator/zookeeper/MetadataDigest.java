@@ -5,6 +5,7 @@ import static io.rowshard.coordinator.zookeeper.MetadataTree.EPOCHS;
 import static io.rowshard.coordinator.zookeeper.MetadataTree.VERSION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
@@ -38,6 +39,13 @@ import org.jspecify.annotations.Nullable;
 final class MetadataDigest {
   private static final int ENCODED_BYTES = 1 + Integer.BYTES + Long.BYTES;
 
+  /** Nodes that have matched their digest. */
+  record Verification(Map<String, byte[]> nodes, MetadataDigest digest) {
+    static Verification verifyNodes(Map<String, byte[]> nodes) {
+      return new Verification(nodes, MetadataDigest.verifyNodes(nodes));
+    }
+  }
+
   private final Object2LongMap<String> hashes;
   private long sum;
   private ClusterVersion clusterVersion = ClusterVersion.V1;
@@ -54,8 +62,25 @@ final class MetadataDigest {
    */
   static MetadataDigest verifyNodes(Map<String, byte[]> nodes) {
     MetadataDigest digest = new MetadataDigest(nodes.size());
-    nodes.forEach(digest::updateNode);
-    digest.updateNode(DIGEST, null);
+    digest.replaceNodes(Map.of(), nodes);
+    return digest;
+  }
+
+  /**
+   * Changes this from the digest of {@code oldNodes} to that of {@code nodes}, and verifies it as
+   * {@link #verifyNodes} does. An array that both have is not hashed again.
+   */
+  void replaceNodes(Map<String, byte[]> oldNodes, Map<String, byte[]> nodes) {
+    nodes.forEach(
+        (name, data) -> {
+          if (data != oldNodes.get(name)) {
+            updateNode(name, data);
+          }
+        });
+    updateNode(DIGEST, null);
+    if (hashes.size() > nodes.size() - (nodes.containsKey(DIGEST) ? 1 : 0)) {
+      Sets.difference(oldNodes.keySet(), nodes.keySet()).forEach(name -> updateNode(name, null));
+    }
     byte[] stored = nodes.get(DIGEST);
     if (stored == null) {
       // Each later term and batch leaves one of these marks, even if the first digest was missed.
@@ -69,13 +94,12 @@ final class MetadataDigest {
               .formatted(stored[0], ClusterVersion.LATEST.getNumber()));
     } else if (stored.length != ENCODED_BYTES
         // An older release that completes a staged finalization does not raise the format.
-        || !Arrays.equals(stored, 1, ENCODED_BYTES, digest.encode(), 1, ENCODED_BYTES)) {
+        || !Arrays.equals(stored, 1, ENCODED_BYTES, encode(), 1, ENCODED_BYTES)) {
       HexFormat hex = HexFormat.of();
       throw new DamagedMetadataException(
           "the records have digest=%s, but digest=%s was committed with them"
-              .formatted(hex.formatHex(digest.encode()), hex.formatHex(stored)));
+              .formatted(hex.formatHex(encode()), hex.formatHex(stored)));
     }
-    return digest;
   }
 
   /** Sets a node, or deletes it if {@code data} is null. Returns whether it existed before. */

@@ -1,9 +1,13 @@
 package io.rowshard.coordinator.zookeeper;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.zookeeper.MetadataDigest.Verification;
 import io.rowshard.protocol.proto.MemberSummary;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.jute.OutputArchive;
 import org.apache.zookeeper.server.DataTree.ProcessTxnResult;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -32,6 +36,7 @@ final class VerifiedDatabase extends ZKDatabase {
   private final DurableSnapLog files;
   private final Runnable snapshotListener;
   private final Runnable clearListener;
+  private final AtomicReference<@Nullable Verification> verification = new AtomicReference<>();
   private volatile boolean synchronizedWithLeader;
   private volatile boolean damaged;
   private boolean truncationRefused;
@@ -64,6 +69,7 @@ final class VerifiedDatabase extends ZKDatabase {
 
   @Override
   public void clear() {
+    verification.set(null);
     super.clear();
     clearListener.run();
   }
@@ -124,7 +130,7 @@ final class VerifiedDatabase extends ZKDatabase {
   boolean reloadUnlessValid() throws IOException {
     if (isInitialized()) {
       try {
-        MetadataDigest.verifyNodes(getMetadataTree().readNodes());
+        verification.set(Verification.verifyNodes(getMetadataTree().readNodes()));
         return false;
       } catch (DamagedMetadataException e) {
         LOG.error("Discarding the metadata in memory: {}", e.getMessage());
@@ -133,6 +139,16 @@ final class VerifiedDatabase extends ZKDatabase {
     }
     loadFiles();
     return true;
+  }
+
+  /**
+   * Returns the verification from the start of the last election once, or one of no nodes. It
+   * retains all values, so the election's end must take it.
+   */
+  @CanIgnoreReturnValue
+  Verification takeVerification() {
+    return Objects.requireNonNullElseGet(
+        verification.getAndSet(null), () -> Verification.verifyNodes(Map.of()));
   }
 
   /** Returns whether a leader has confirmed the state since it was read from the files. */

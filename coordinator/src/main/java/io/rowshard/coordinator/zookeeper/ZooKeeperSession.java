@@ -94,12 +94,15 @@ final class ZooKeeperSession {
   /**
    * Completes or discards the batch that an earlier term left staged.
    *
+   * @param earlier its digest becomes this session's
    * @return every entry
    * @throws DamagedMetadataException before any change of state, if the digest does not match
    */
-  Map<String, ByteString> recoverEntries() throws KeeperException, InterruptedException {
+  Map<String, ByteString> recoverEntries(MetadataDigest.Verification earlier)
+      throws KeeperException, InterruptedException {
     Map<String, byte[]> nodes = readNodes();
-    digest = MetadataDigest.verifyNodes(nodes);
+    digest = earlier.digest();
+    digest.replaceNodes(earlier.nodes(), nodes);
     writeNodes(List.of(), createWrite(EPOCHS, history.encode()));
     finishStagedBatch(nodes);
 

@@ -233,7 +233,8 @@ final class ZooKeeperStore implements MetadataStore, AutoCloseable {
       checkLeadership();
       ZooKeeperSession session =
           ZooKeeperSession.claimTerm(client, peer.getDatabase()::getMetadataTree, transactionBytes);
-      Map<String, ByteString> entries = session.recoverEntries();
+      Map<String, ByteString> entries =
+          session.recoverEntries(peer.getDatabase().takeVerification());
       ClusterRecord cluster =
           ClusterRecord.parseFrom(entries.getOrDefault(MetadataKeys.CLUSTER, ByteString.EMPTY));
       ZooKeeperTerm term = new ZooKeeperTerm(client, session, cluster.getClusterId());

@@ -43,6 +43,20 @@ class MetadataDigestTest {
     assertDamaged();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "/rowshard/staged/0", "/rowshard/digest"})
+  void changeAfterAVerificationIsDetected(String name) {
+    Map<String, byte[]> oldNodes = Map.copyOf(nodes);
+    MetadataDigest.verifyNodes(oldNodes).replaceNodes(oldNodes, nodes);
+
+    nodes.put(name, new byte[] {1, 9});
+    assertThatThrownBy(() -> MetadataDigest.verifyNodes(oldNodes).replaceNodes(oldNodes, nodes))
+        .isInstanceOf(DamagedMetadataException.class);
+    nodes.remove(name);
+    assertThatThrownBy(() -> MetadataDigest.verifyNodes(oldNodes).replaceNodes(oldNodes, nodes))
+        .isInstanceOf(DamagedMetadataException.class);
+  }
+
   @Test
   void exchangedValuesAreDetected() {
     nodes.put("a", nodes.put("b", nodes.get("a")));

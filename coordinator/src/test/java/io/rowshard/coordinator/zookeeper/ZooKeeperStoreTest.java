@@ -161,7 +161,9 @@ class ZooKeeperStoreTest {
     try (ZooKeeper client =
         ensemble.getStore(ensemble.waitForLeader()).getZooKeeper().openSession()) {
       assertThatThrownBy(
-              () -> ZooKeeperSession.claimTerm(client, () -> oldTree, 1 << 20).recoverEntries())
+              () ->
+                  ZooKeeperSession.claimTerm(client, () -> oldTree, 1 << 20)
+                      .recoverEntries(MetadataDigest.Verification.verifyNodes(Map.of())))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("local database");
     }
@@ -219,7 +221,7 @@ class ZooKeeperStoreTest {
         ZooKeeperSession session =
             ZooKeeperSession.claimTerm(
                 client, leader.getPeer().getDatabase()::getMetadataTree, 5 * padding.size());
-        session.recoverEntries();
+        session.recoverEntries(MetadataDigest.Verification.verifyNodes(Map.of()));
         client.remainingCount = transactionCount;
         assertThatThrownBy(() -> session.commit(createWrites(15, value)))
             .isInstanceOf(KeeperException.class);
