@@ -145,6 +145,7 @@ final class FleetLoad {
     for (RangeRecord range : Iterables.limit(ranges, MANIFESTS_PER_SECOND)) {
       runs.get(serverIndex).flushRange(range.getRangeId());
     }
+    runs.get(serverIndex).advanceLog();
   }
 
   private void printCommitLatencies() throws Exception {

@@ -12,9 +12,12 @@ import com.google.protobuf.CodedOutputStream;
 import io.rowshard.protocol.cluster.ChangeFile;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.proto.ClusterStatus;
+import io.rowshard.protocol.proto.CommitMark;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
+import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.ServerStatus;
 import io.rowshard.protocol.stream.Positions;
@@ -39,7 +42,11 @@ final class MatureRuns {
   private static final long TIME_TO_LIVE_MILLIS = DAYS.toMillis(30);
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final int MAX_CHANGE_FILE_COUNT = 64;
+  private static final int SEGMENT_COUNT = 36;
+  private static final int SECONDS_PER_SEGMENT = 2;
+  private static final int GROUPS_PER_SECOND = 50;
 
+  private final LogManifest.Builder log = LogManifest.newBuilder();
   private final Map<Long, List<ChangeFile>> changesByRangeId = new HashMap<>();
   private final ModelServer server;
   private final int serverCount;
@@ -121,6 +128,36 @@ final class MatureRuns {
     }
   }
 
+  /** Commits the log's manifest of one more second, which has the default size and its spares. */
+  void advanceLog() {
+    if (log.getCommittedLsn() / GROUPS_PER_SECOND % SECONDS_PER_SEGMENT == 0) {
+      do {
+        addSegment();
+      } while (log.getSegmentsCount() <= SEGMENT_COUNT);
+      log.removeSegments(0).removeCommitMarks(0).removeCommitMarks(0);
+    }
+    server.setLog(log.setCommittedLsn(log.getCommittedLsn() + GROUPS_PER_SECOND).build());
+  }
+
+  private void addSegment() {
+    long lsn = log.getCommittedLsn();
+    SegmentInfo.Builder segment = log.addSegmentsBuilder().setFileId(server.allocateFileIds(1));
+    segment.setSealed(true).setFirstLsn(lsn + 1).setLastLsn(lsn + GROUPS_PER_SECOND);
+    for (int serverId : chooseCopyset()) {
+      segment
+          .addReplicasBuilder()
+          .setServerId(serverId)
+          .setIncarnation(serversById.get(serverId).getIncarnation());
+    }
+    CommitMark mark = CommitMark.newBuilder().setLsn(lsn).setTimeMillis(nowMillis).build();
+    log.addCommitMarks(mark).addCommitMarks(mark);
+  }
+
+  private List<Integer> chooseCopyset() {
+    int followerId = 1 + (server.getServerId() + 2 * random.nextInt(4)) % serverCount;
+    return List.of(server.getServerId(), followerId, 1 + followerId % serverCount);
+  }
+
   private RunInfo createRun(long rangeId, Tier tier) {
     long fileId = server.allocateFileIds((int) (tier.intervalMillis / FLUSHES.intervalMillis));
     FileInfo.Builder file =
@@ -135,8 +172,7 @@ final class MatureRuns {
           .limit(SHARD_COUNT)
           .forEach(id -> file.addShardIds(fileId + file.getShardIdsCount()).addServerIds(id));
     } else {
-      int followerId = 1 + (server.getServerId() + 2 * random.nextInt(4)) % serverCount;
-      file.addAllServerIds(List.of(server.getServerId(), followerId, 1 + followerId % serverCount));
+      file.addAllServerIds(chooseCopyset());
     }
     file.setIncarnationHash(
         Replicas.hashIncarnations(

@@ -397,15 +397,19 @@ public final class ModelServer {
   /** Makes a new segment on this server the log's only one, and commits. */
   public long replaceSegment() {
     long fileId = nextFileId++;
-    pendingLog =
+    setLog(
         LogManifest.newBuilder()
             .addSegments(
                 SegmentInfo.newBuilder()
                     .setFileId(fileId)
                     .addReplicas(SegmentReplica.newBuilder().setServerId(getServerId())))
-            .build();
-    loop.execute(this::sendCommit);
+            .build());
     return fileId;
+  }
+
+  void setLog(LogManifest manifest) {
+    pendingLog = manifest;
+    loop.execute(this::sendCommit);
   }
 
   private void sendCommit() {

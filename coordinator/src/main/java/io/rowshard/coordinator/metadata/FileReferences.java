@@ -8,6 +8,7 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.ReplicaId;
+import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.SegmentReplica;
 import io.rowshard.protocol.proto.ServerInfo;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -52,8 +53,17 @@ public final class FileReferences {
   FileReferences() {}
 
   public static List<FileInfo> listFiles(LogManifest manifest) {
+    return describeSegments(manifest.getSegmentsList());
+  }
+
+  /** Returns the files of the segments that {@code oldManifest} does not have in the same state. */
+  public static List<FileInfo> listChangedFiles(LogManifest oldManifest, LogManifest newManifest) {
+    return describeSegments(subtractSegments(newManifest, oldManifest));
+  }
+
+  private static List<FileInfo> describeSegments(List<SegmentInfo> segments) {
     return Lists.transform(
-        manifest.getSegmentsList(),
+        segments,
         segment ->
             FileInfo.newBuilder()
                 .setFileId(segment.getFileId())
@@ -64,8 +74,20 @@ public final class FileReferences {
   }
 
   void replaceManifest(LogManifest oldManifest, LogManifest newManifest) {
-    replaceFiles(listFiles(oldManifest), listFiles(newManifest), this::addFile, this::removeFile);
-    misplacedFiles.replaceManifest(oldManifest, newManifest);
+    List<SegmentInfo> removed = subtractSegments(oldManifest, newManifest);
+    List<SegmentInfo> added = subtractSegments(newManifest, oldManifest);
+    replaceFiles(
+        describeSegments(removed), describeSegments(added), this::addFile, this::removeFile);
+    misplacedFiles.replaceSegments(removed, added);
+  }
+
+  /** A log commits each second, and then has the same segments but for one or two. */
+  private static List<SegmentInfo> subtractSegments(LogManifest manifest, LogManifest other) {
+    Long2ObjectMap<SegmentInfo> othersById = new Long2ObjectOpenHashMap<>(other.getSegmentsCount());
+    other.getSegmentsList().forEach(segment -> othersById.put(segment.getFileId(), segment));
+    return manifest.getSegmentsList().stream()
+        .filter(segment -> !segment.equals(othersById.remove(segment.getFileId())))
+        .toList();
   }
 
   void replaceManifest(long rangeId, RangeManifest oldManifest, RangeManifest newManifest) {

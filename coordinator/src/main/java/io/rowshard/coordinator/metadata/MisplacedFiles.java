@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.protocol.cluster.Replicas;
 import io.rowshard.protocol.cluster.Topology;
 import io.rowshard.protocol.proto.FileInfo;
-import io.rowshard.protocol.proto.LogManifest;
 import io.rowshard.protocol.proto.SegmentInfo;
 import io.rowshard.protocol.proto.ServerInfo;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
@@ -42,9 +41,9 @@ final class MisplacedFiles {
     addFiles(file.getServerIdsList(), true, -1);
   }
 
-  void replaceManifest(LogManifest oldManifest, LogManifest newManifest) {
-    newManifest.getSegmentsList().forEach(segment -> addSegment(segment, 1));
-    oldManifest.getSegmentsList().forEach(segment -> addSegment(segment, -1));
+  void replaceSegments(List<SegmentInfo> removed, List<SegmentInfo> added) {
+    added.forEach(segment -> addSegment(segment, 1));
+    removed.forEach(segment -> addSegment(segment, -1));
   }
 
   int countFiles() {
