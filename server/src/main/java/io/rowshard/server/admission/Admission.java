@@ -46,6 +46,7 @@ public final class Admission {
   private final EventLoop loop;
   private final MemoryBudget budget;
   private final CreditPool credits;
+  private final IntakeQueue intake;
   private final FairScheduler writeScheduler;
   private final FairScheduler readScheduler;
   private final Set<ClientAccount> clientsWithUnreadResponses = new LinkedHashSet<>();
@@ -65,8 +66,12 @@ public final class Admission {
     this.budget = budget;
     pollTimer = new StepTimer(loop, this::pollResources);
     credits = new CreditPool(loop, budget.requests().getLimitBytes());
-    writeScheduler = new FairScheduler(loop, sliceNanos, isSparse -> true, this::schedulePoll);
-    readScheduler = new FairScheduler(loop, sliceNanos, this::hasReadSlot, this::schedulePoll);
+    intake = new IntakeQueue(loop);
+    writeScheduler =
+        new FairScheduler(loop, sliceNanos, isSparse -> true, intake, this::schedulePoll);
+    readScheduler =
+        new FairScheduler(
+            loop, sliceNanos, this::hasReadSlot, new IntakeQueue(loop), this::schedulePoll);
   }
 
   public MemoryBudget getBudget() {
@@ -85,6 +90,23 @@ public final class Admission {
     return readScheduler;
   }
 
+  /**
+   * Queues a small write request as a whole, if the write scheduler has a backlog.
+   *
+   * @param starter submits the request's batches, in a later task of the loop
+   * @return false if the caller must submit them now
+   */
+  public boolean tryQueueRequest(
+      ClientAccount client, CreditPool.Request request, Runnable starter) {
+    if (request.byteCount > IntakeQueue.MAX_REQUEST_BYTES
+        || !writeScheduler.hasBacklog()
+        || !intake.tryAddRequest(client, request, starter)) {
+      return false;
+    }
+    writeScheduler.scheduleSlice();
+    return true;
+  }
+
   /** Returns the account of a connection, which lives as long as the connection does. */
   public ClientAccount getAccount(RpcPeer peer) {
     if (peer.getAttachment() instanceof ClientAccount account) {
@@ -96,9 +118,14 @@ public final class Admission {
     return account;
   }
 
-  /** Returns whether another read of a sparse or bulk flow may wait for a disk. */
+  /**
+   * Returns whether another read of a sparse or bulk flow may wait for a disk. A slot serves one
+   * read in each iteration of the loop, so their number grows with the iteration, as the slice
+   * does.
+   */
   public boolean hasReadSlot(boolean isSparse) {
-    return slotDeadlinesNanos.size() < (isSparse ? READ_SLOT_COUNT : READ_SLOT_COUNT / 2);
+    long slotCount = READ_SLOT_COUNT * readScheduler.getSliceFactor();
+    return slotDeadlinesNanos.size() < (isSparse ? slotCount : slotCount / 2);
   }
 
   /** Takes a read slot until {@code evaluation} completes in any way, or the slot times out. */

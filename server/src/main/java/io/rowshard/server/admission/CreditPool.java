@@ -33,8 +33,18 @@ public final class CreditPool {
   /** The window of a server that many clients wait for, unless it is behind. */
   static final int MIN_WINDOW_BYTES = 4 << 10;
 
-  /** With older rows waiting, small requests would take the capacity that those need. */
+  /**
+   * With older rows waiting, for a credit or in the {@link IntakeQueue}, small requests would take
+   * the capacity that those need.
+   */
   static final long MAX_LAG_NANOS = SECONDS.toNanos(2);
+
+  /**
+   * The target in the {@link IntakeQueue}, where a wait delays no other tenant and causes no
+   * refusal. A credit's round trip takes several iterations of the loop, and the queue must not run
+   * empty meanwhile, even if an iteration takes over 100 ms.
+   */
+  static final long TARGET_INTAKE_WAIT_NANOS = MAX_LAG_NANOS / 2;
 
   /** How often the tenants' rates are updated while there are writes. */
   private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -65,9 +75,12 @@ public final class CreditPool {
 
   /** A write request, from its arrival until its reply. */
   public static final class Request {
-    private final Tenant tenant;
-    private final int byteCount;
+    final Tenant tenant;
+    final int byteCount;
     private final boolean usesCredit;
+
+    /** Set by {@link IntakeQueue}. */
+    long intakeWaitNanos;
 
     private Request(Tenant tenant, int byteCount, boolean usesCredit) {
       this.tenant = tenant;
@@ -107,6 +120,9 @@ public final class CreditPool {
   /** Returns the bytes that {@code client} may have in flight without a credit. */
   public int getWindowBytes(ClientAccount client) {
     Tenant tenant = getTenant(client.tableId);
+    if (tenant.intakeWaitNanos > MAX_LAG_NANOS) {
+      return 0;
+    }
     if (usedBytes + tenant.waitingBytes <= limitBytes) {
       // The waiters only await the next step, so they are no sign of overload.
       return Ints.saturatedCast(limitBytes / 2);
@@ -207,7 +223,10 @@ public final class CreditPool {
    *     soon, so this includes any backlog of the log.
    */
   public void finishRequest(Request request, long queueNanos) {
-    double gain = Math.max(-0.5, 1 - (double) queueNanos / TARGET_QUEUE_NANOS);
+    double schedulerLoad =
+        (double) Math.max(0, queueNanos - request.intakeWaitNanos) / TARGET_QUEUE_NANOS;
+    double intakeLoad = (double) request.intakeWaitNanos / TARGET_INTAKE_WAIT_NANOS;
+    double gain = Math.max(-0.5, 1 - schedulerLoad - intakeLoad);
     // A request within its window shows no need for a higher limit. A small one does not lower it
     // either, or the few slow ones among thousands would hold it at its minimum.
     if (request.usesCredit || (gain < 0 && request.byteCount > MIN_CREDIT_BYTES)) {

@@ -19,6 +19,9 @@ import java.util.Deque;
  * and whose steps were cheap, go before <em>bulk</em> flows. Cost is elapsed time, so no kind of
  * request can be more expensive than it is accounted for.
  *
+ * <p>The requests of an {@link IntakeQueue} start in the time of the sparse flows, and their cheap
+ * tasks run at once.
+ *
  * <p>A step that cannot be divided may <em>overrun</em> the slice. Another request needs several
  * iterations of the loop, and would wait for an overrun in each. Ranges that overrun repeatedly
  * therefore pause after each overrun for as long as it took.
@@ -38,6 +41,7 @@ public final class FairScheduler {
   private final long sliceNanos;
   private final long quantumNanos;
   private final Capacity capacity;
+  private final IntakeQueue intake;
   private final Runnable throttleListener;
   private final TimeSlices slices;
   private final Deque<Flow> sparseFlows = new ArrayDeque<>();
@@ -50,10 +54,20 @@ public final class FairScheduler {
   /** Until then, no range with repeated overruns takes a step. */
   private long overrunPauseEndNanos;
 
+  /** Starts below zero in a slice that is longer than {@link #sliceNanos}. */
   private long usedSliceNanos;
 
+  private long sliceFactor = 1;
+  private boolean isStartingRequest;
+
   /** {@code throttleListener} must cause a later call of {@link #resumeThrottledFlows}. */
-  FairScheduler(EventLoop loop, long sliceNanos, Capacity capacity, Runnable throttleListener) {
+  FairScheduler(
+      EventLoop loop,
+      long sliceNanos,
+      Capacity capacity,
+      IntakeQueue intake,
+      Runnable throttleListener) {
+    this.intake = intake;
     this.loop = loop;
     this.sliceNanos = sliceNanos;
     this.throttleListener = throttleListener;
@@ -65,7 +79,9 @@ public final class FairScheduler {
   /** Runs, queues or refuses {@code task}. Without a backlog, its first step runs in this call. */
   public void submit(Task task) {
     boolean canRunNow =
-        usedSliceNanos < sliceNanos && !hasRunnableFlows() && capacity.permitsStep(false);
+        isStartingRequest
+            ? task.clientFlow.isCheap && task.rangeFlow.isCheap
+            : !hasBacklog() && capacity.permitsStep(false);
     Status status = canRunNow ? runStep(task) : Status.RUNNABLE;
     scheduleSlice();
     if (status == Status.DONE) {
@@ -102,30 +118,50 @@ public final class FairScheduler {
     }
   }
 
+  /** Returns by what factor a long iteration of the loop has extended the latest slice. */
+  long getSliceFactor() {
+    return sliceFactor;
+  }
+
   void scheduleSlice() {
     slices.scheduleSlice();
   }
 
   private void runSlice(long lengthNanos) {
-    usedSliceNanos = 0;
+    sliceFactor = lengthNanos / sliceNanos;
+    usedSliceNanos = sliceNanos - lengthNanos;
     while (true) {
-      boolean canRunSparse = !sparseFlows.isEmpty() && capacity.permitsStep(true);
+      boolean canRunSparse =
+          (!sparseFlows.isEmpty() || intake.hasRequests()) && capacity.permitsStep(true);
       boolean canRunBulk = !bulkFlows.isEmpty() && capacity.permitsStep(false);
       if (!canRunSparse && !canRunBulk) {
+        usedSliceNanos = Math.max(0, usedSliceNanos);
         return;
       }
-      if (usedSliceNanos >= lengthNanos) {
+      if (usedSliceNanos >= sliceNanos) {
         scheduleSlice();
         return;
       }
       boolean isSparse = canRunSparse && (!canRunBulk || sparseLeadNanos <= 0);
       long previousNanos = usedSliceNanos;
-      runTurn((isSparse ? sparseFlows : bulkFlows).remove());
+      if (isSparse && sparseFlows.isEmpty()) {
+        startNextRequest();
+      } else {
+        runTurn((isSparse ? sparseFlows : bulkFlows).remove());
+      }
       long turnNanos = usedSliceNanos - previousNanos;
       sparseLeadNanos =
           Longs.constrainToRange(
               sparseLeadNanos + (isSparse ? turnNanos : -turnNanos), -sliceNanos, sliceNanos);
     }
+  }
+
+  private void startNextRequest() {
+    long originNanos = loop.getMonotonicNanos() - usedSliceNanos;
+    isStartingRequest = true;
+    intake.startNextRequest();
+    isStartingRequest = false;
+    usedSliceNanos = loop.getMonotonicNanos() - originNanos;
   }
 
   private void runTurn(Flow flow) {
@@ -220,7 +256,11 @@ public final class FairScheduler {
     task.hold = null;
   }
 
-  private boolean hasRunnableFlows() {
-    return !sparseFlows.isEmpty() || !bulkFlows.isEmpty();
+  /** Returns whether new work must wait for a later slice. */
+  boolean hasBacklog() {
+    return usedSliceNanos >= sliceNanos
+        || !sparseFlows.isEmpty()
+        || !bulkFlows.isEmpty()
+        || intake.hasRequests();
   }
 }

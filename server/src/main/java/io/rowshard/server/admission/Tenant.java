@@ -24,6 +24,13 @@ final class Tenant {
   /** The unused credits and the unanswered requests. */
   long inFlightBytes;
 
+  // Maintained by IntakeQueue.
+  long finishTag;
+  int queuedRequestCount;
+
+  /** How long its last request waited in the {@link IntakeQueue}, or 0 if no other waits. */
+  long intakeWaitNanos;
+
   /** The requests' bytes, each decayed exponentially with its age. */
   private double recentBytes;
 

@@ -57,6 +57,8 @@ public final class WriteCall implements GroupCommitter.Waiter {
   /** An estimate of the heap that a held reply takes, apart from its body. */
   private static final int OVERHEAD_BYTES = 128;
 
+  private static final int QUEUE_DELAY_DIVISOR = 4;
+
   private final Factory factory;
   private final ClientAccount client;
   private final Responder<ByteBuf> responder;
@@ -69,6 +71,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
   private final ByteBuf response =
       Unpooled.buffer(128).writerIndex(WriteOutcome.RESPONSE_HEADER_BYTES);
   private final RequestLoad load;
+  private long groupDueNanos;
   private boolean revealsState;
   private boolean hasAwaitedStorage;
   private long holdStartNanos;
@@ -90,6 +93,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
     arrivalNanos = startNanos - factory.loadMonitor.getDelays().estimateWaitNanos(startNanos);
     groupDelayNanos =
         DelayBudget.getGroupNanos(factory.groupIntervalNanos, request.readUnsignedShort());
+    groupDueNanos = startNanos + groupDelayNanos;
     sessionId = SessionId.read(request);
   }
 
@@ -205,6 +209,22 @@ public final class WriteCall implements GroupCommitter.Waiter {
     hasAwaitedStorage = true;
   }
 
+  /** See {@link Admission#tryQueueRequest}. */
+  boolean tryQueue(Runnable starter) {
+    return factory.admission.tryQueueRequest(client, creditRequest, starter);
+  }
+
+  /**
+   * Lets the request's group stay open for a part of the time that the request has waited. The
+   * longer a server's queue is, the fewer groups it then pays for.
+   */
+  void recordDequeue() {
+    long nowNanos = factory.loop.getMonotonicNanos();
+    long delayNanos =
+        Math.min(factory.groupIntervalNanos, (nowNanos - startNanos) / QUEUE_DELAY_DIVISOR);
+    groupDueNanos = Math.max(groupDueNanos, nowNanos + delayNanos);
+  }
+
   void addPart() {
     unfinishedPartCount++;
     batchCount++;
@@ -224,7 +244,7 @@ public final class WriteCall implements GroupCommitter.Waiter {
     if (revealsState) {
       holdStartNanos = factory.loop.getMonotonicNanos();
       factory.admission.getBudget().log().charge(OVERHEAD_BYTES + response.capacity());
-      groups.holdForAllRecords(this, startNanos + groupDelayNanos);
+      groups.holdForAllRecords(this, groupDueNanos);
     } else {
       sendResponse();
     }

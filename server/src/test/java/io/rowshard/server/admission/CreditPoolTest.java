@@ -65,6 +65,22 @@ final class CreditPoolTest {
   }
 
   @Test
+  void waitOfOneLongIterationInTheIntakeQueueStillRaisesTheLimit() {
+    LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, index));
+    runSteps();
+
+    for (Grant grant : List.copyOf(grants)) {
+      CreditPool.Request request = pool.startRequest(grant.client(), grant.byteCount());
+      request.intakeWaitNanos = 2 * TARGET_QUEUE_NANOS;
+      pool.finishRequest(request, request.intakeWaitNanos);
+    }
+    grants.clear();
+    runSteps();
+
+    assertThat(grants).hasSizeGreaterThan(GRANTS_AT_MIN_LIMIT * 3 / 2);
+  }
+
+  @Test
   void largeBacklogsDoNotWaitForEachOthersCredits() {
     LongStream.range(0, 40).forEach(index -> addWaiter(2_200_000, index));
 

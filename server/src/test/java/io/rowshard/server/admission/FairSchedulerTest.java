@@ -252,6 +252,17 @@ final class FairSchedulerTest {
   }
 
   @Test
+  void readSlotsGrowWithALongIteration() {
+    for (int index = 0; index < Admission.READ_SLOT_COUNT; index++) {
+      admission.occupyReadSlot(new CompletableFuture<>());
+    }
+    loop.execute(() -> loop.spendTime(4 * SLICE_NANOS));
+    scheduler.submit(createCheapTask());
+    simulation.runFor(Duration.ofMillis(1));
+    assertThat(steps).hasSize(1);
+  }
+
+  @Test
   void readsThatWaitForIoReleaseTheirSlots() {
     for (int index = 0; index < Admission.READ_SLOT_COUNT; index++) {
       admission.occupyReadSlot(new CompletableFuture<>());

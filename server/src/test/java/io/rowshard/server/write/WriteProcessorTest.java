@@ -54,6 +54,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WriteProcessorTest {
   private static final int MAX_COUNT = Limits.MAX_REQUEST_MUTATION_COUNT;
@@ -78,6 +80,9 @@ final class WriteProcessorTest {
   private final SessionMemory sessionMemory;
   private final WriteAdmission writeAdmission;
   private final PendingRecords pendingRecords;
+
+  /** How long the transport holds small requests, to deliver them together. */
+  private long collectionNanos;
 
   WriteProcessorTest() throws IOException {
     ServerMetrics metrics = new ServerMetrics(new SimpleMeterRegistry());
@@ -143,7 +148,7 @@ final class WriteProcessorTest {
                 metrics));
     RpcServer rpc = new RpcServer(server.getNetwork(), 16 << 20);
     rpc.register(Methods.WRITE, processor::handleRequest);
-    rpc.listen(address, Limits.MAX_FRAME_BYTES);
+    rpc.listenForClients(address, Limits.MAX_FRAME_BYTES, (methodId, delay) -> collectionNanos);
     map.apply(
         MapUpdate.newBuilder()
             .setVersion(1)
@@ -246,6 +251,28 @@ final class WriteProcessorTest {
     store.load.complete(null);
     replies.forEach(reply -> assertThat(commitAndAwait(reply)).hasSize(1_000).containsOnly(SAVED));
     assertThat(store.appliedSequences).isEqualTo(LongStream.rangeClosed(1, 1_000).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void smallRequestWaitsWholeBehindABacklog(boolean isRangeDropped) {
+    collectionNanos = SECONDS.toNanos(1);
+    store.onApply = () -> loop.spendTime(SLICE_NANOS);
+    RpcChannel channel = createChannel();
+    CompletableFuture<List<WriteOutcome>> first = sendBatch(channel, 1, PUT, 1);
+    CompletableFuture<List<WriteOutcome>> second = sendBatch(channel, 2, PUT, 3);
+    simulation.runUntil(() -> budget.requests().getUsedBytes() > 0);
+    assertThat(otherStore.appliedSequences).isEmpty();
+    if (isRangeDropped) {
+      ranges.drop(ranges.getAll().get(1));
+    }
+
+    assertThat(commitAndAwait(first)).containsExactly(SAVED);
+    // A batch that had been parsed before the drop would get RETRY.
+    assertThat(commitAndAwait(second))
+        .hasSize(3)
+        .containsOnly(isRangeDropped ? WRONG_OWNER : SAVED);
+    assertThat(otherStore.appliedSequences).hasSize(isRangeDropped ? 0 : 3);
   }
 
   @Test
