@@ -97,6 +97,74 @@ class SlowServerTest {
   }
 
   @Test
+  void cpuPressureWithANormalDelayMovesNoRange() {
+    ControlPlane cluster = new ControlPlane(10, 1000);
+    cluster
+        .servers
+        .subList(0, 4)
+        .forEach(each -> each.health.getDelaysBuilder().setCpuPressure(0.2f));
+
+    runWithDelays(cluster, 30, (index, rangeCount) -> 10);
+
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
+  @Test
+  void cpuPressureLeavesBudgetForAServerWithAHighDelay() {
+    ControlPlane cluster = new ControlPlane(40, 2000);
+    cluster
+        .servers
+        .subList(0, 12)
+        .forEach(each -> each.health.getDelaysBuilder().setCpuPressure(0.4f));
+    for (int count = 1; count <= 12; count++) {
+      int lastIndex = count - 1;
+      runWithDelays(
+          cluster, 2, (index, rangeCount) -> index <= lastIndex && rangeCount > 0 ? 80 : 10);
+    }
+
+    runWithDelays(cluster, 5, (index, rangeCount) -> index == 39 ? 200 : 10);
+
+    assertThat(cluster.countOpenRanges().get(39)).isLessThan(10);
+  }
+
+  /** They have the fewest ranges, but no capacity for more. */
+  @Test
+  void shedRangesAvoidServersThatLackCpu() {
+    ControlPlane cluster = createFleet();
+    List<ModelServer> starved = cluster.servers.subList(0, 40);
+    starved.forEach(server -> server.health.getDelaysBuilder().setCpuPressure(0.2f));
+    runWithDelays(cluster, 6, (index, rangeCount) -> index < 40 ? 80 : 10);
+    runWithDelays(cluster, 35, (index, rangeCount) -> 10);
+    List<Long> shedRangeIds = listRangeIds(cluster.servers.get(100));
+
+    runWithDelays(cluster, 6, (index, rangeCount) -> index == 100 ? 200 : 10);
+
+    assertThat(cluster.servers.get(100).getRanges()).isEmpty();
+    assertThat(starved.stream().flatMap(server -> listRangeIds(server).stream()))
+        .filteredOn(shedRangeIds::contains)
+        .hasSizeLessThan(shedRangeIds.size() / 2);
+  }
+
+  /** As on 30 virtual machines, an earlier slow server still has no capacity. */
+  @Test
+  void survivorOfARackThatLacksCpuShedsLoadAtOnce() {
+    ControlPlane cluster =
+        new ControlPlane(30, 3000, UnaryOperator.identity(), index -> "rack-" + index % 3);
+    runWithDelays(cluster, 10, (index, rangeCount) -> index == 0 ? 2000 : 10);
+    for (int index = 2; index < 30; index += 3) {
+      cluster.serverMachines.get(index).cutPower();
+    }
+    runWithDelays(cluster, 2, (index, rangeCount) -> index == 0 ? 2000 : 10);
+    assertThat(cluster.countOpenRanges().get(1)).isGreaterThan(150);
+
+    cluster.servers.get(1).health.getDelaysBuilder().setCpuPressure(0.25f);
+    runWithDelays(cluster, 5, (index, rangeCount) -> index == 0 ? 2000 : index == 1 ? 600 : 200);
+
+    assertThat(cluster.countOpenRanges().get(1)).isBetween(30, 100);
+    assertThat(cluster.getCount("evictions")).isEqualTo(11);
+  }
+
+  @Test
   void balancingWaitsUntilTheSurvivorsOfARackHaveCaughtUp() {
     ControlPlane cluster =
         new ControlPlane(12, 1200, UnaryOperator.identity(), index -> "rack-" + index % 3);

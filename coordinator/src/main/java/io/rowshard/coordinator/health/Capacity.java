@@ -119,6 +119,11 @@ public record Capacity(
     return Math.min(share, trustedShare);
   }
 
+  /** Returns whether the server may keep more load than it may receive. */
+  public boolean isLimitedByTrust() {
+    return trustedShare < share;
+  }
+
   /** Returns whether the delay has recently been high, so that the server gets no more load. */
   public boolean isSlow() {
     return isShedding || delayScore >= SLOW_SCORE;

@@ -29,13 +29,16 @@ final class FaultBudget {
   /** Planned moves leave the rest of the budget to the servers that are worse. */
   private static final double SHEDDING_SHARE = 0.75;
 
+  /** Shedding for CPU pressure alone leaves the rest to the servers whose delay is high. */
+  private static final double EARLY_SHEDDING_SHARE = 0.5;
+
   /**
    * One round of evictions that no probe has confirmed takes at most this share of the machines.
    */
   private static final double ROUND_SHARE = 0.25;
 
   /** However many servers are down, this share of the others may lose its capacity. */
-  private static final double MIN_SPARE_SHARE = 1.0 / 15;
+  private static final double MIN_SPARE_SHARE = 0.1;
 
   private final List<Member> members;
   private final List<Eviction> recentEvictions;
@@ -153,6 +156,11 @@ final class FaultBudget {
   /** Returns whether slow servers may lose further capacity by planned moves. */
   boolean allowsShedding() {
     return computeShedCapacity() < SHEDDING_SHARE * spareCapacity;
+  }
+
+  /** Returns whether servers whose delay is not yet high may lose further capacity. */
+  boolean allowsEarlyShedding() {
+    return computeShedCapacity() < EARLY_SHEDDING_SHARE * spareCapacity;
   }
 
   /**

@@ -132,9 +132,13 @@ final class HealthPolicy {
       long nowNanos) {
     HealthPolicy policy = new HealthPolicy(config, previous, observations, downCount, nowNanos);
     boolean mayShed = config.evictionEnabled() && policy.budget.allowsShedding();
+    boolean mayShedEarly = mayShed && policy.budget.allowsEarlyShedding();
     for (Member member : policy.members) {
       member.health = member.health.withNearFailure(policy.budget.isNearFailure(member));
-      policy.updateCapacity(member, nowNanos - previous.timeNanos(), mayShed);
+      policy.updateCapacity(
+          member,
+          nowNanos - previous.timeNanos(),
+          policy.delayLimits.isDelayHigh(member.observed) ? mayShed : mayShedEarly);
     }
     if (policy.isOutageExtentKnown()) {
       policy.detectOutage();
@@ -232,12 +236,15 @@ final class HealthPolicy {
               /* mayShed= */ false,
               /* isSevere= */ false);
     } else if (delayLimits.isDelayHigh(member.observed) || isShortOfCpu(member)) {
+      // A recovery explains a delay, but not a lack of CPU. It must not end in an eviction.
+      int timeoutFactor = isShortOfCpu(member) ? 1 : getTimeoutFactor(member);
       next =
           previous.addHighDelay(
-              elapsedTimeouts / getTimeoutFactor(member),
+              elapsedTimeouts / timeoutFactor,
               (int) Math.max(member.observed.delayMillis(), delayLimits.highMillis()),
               mayShed && !member.observed.leaving(),
-              member.observed.lastDelayMillis() > delayLimits.severeMillis());
+              member.observed.lastDelayMillis() > delayLimits.severeMillis()
+                  && timeoutFactor == getTimeoutFactor(member));
     } else {
       next = previous.addNormalDelay(elapsedTimeouts);
       if (!previous.isSlow() && previous.share() < 1 && nowNanos >= quarantine.endNanos()) {

@@ -31,7 +31,7 @@ public final class Balancer {
   /** Further moves would only wait for the flushes of these, and be decided too early. */
   private static final int MAX_SHEDDING_MOVE_COUNT = 2 * MAX_OUTGOING_MOVE_COUNT;
 
-  /** Shedding runs at each tick, so it models only this many of the servers with fewest ranges. */
+  /** Shedding runs at each tick, so it models only this many of the least utilized servers. */
   private static final int MAX_SHEDDING_TARGET_COUNT = 32;
 
   private static final int MIN_INCOMING_RANGE_COUNT = 2;
@@ -102,6 +102,9 @@ public final class Balancer {
       List<Server> servers = new ArrayList<>(sources);
       listParticipants().stream()
           .filter(server -> !server.isAtRangeCountLimit())
+          .sorted(
+              Comparator.comparingDouble(
+                  server -> (server.getPlannedRangeCount() + 1) / CostModel.getUsableShare(server)))
           .limit(MAX_SHEDDING_TARGET_COUNT)
           .forEach(servers::add);
       moveRanges(

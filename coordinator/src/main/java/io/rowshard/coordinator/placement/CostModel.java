@@ -101,7 +101,9 @@ final class CostModel {
         }
       }
     }
-    double fullRangeCount = computeFullRangeCount(servers);
+    List<Server> trusted =
+        servers.stream().filter(server -> !server.health.capacity().isLimitedByTrust()).toList();
+    double fullRangeCount = computeFullRangeCount(trusted.isEmpty() ? servers : trusted);
     for (Resource resource : Resource.ALL) {
       double minUnit =
           switch (resource) {
