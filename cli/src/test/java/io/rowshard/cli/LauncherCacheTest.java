@@ -197,7 +197,7 @@ final class LauncherCacheTest {
     writeScript(
         home.resolve("bin/java"),
         """
-        case "$JAVA_TOOL_OPTIONS" in *-javaagent*) echo "agent started" ;; esac
+        case "$JAVA_TOOL_OPTIONS" in *-javaagent*) echo "-- agent started" ;; esac
         case "$*" in
           *--print-java-options) echo deriving >&2; echo -Djdk=%s ;;
           *) echo "$@" "mmap_threshold=$MALLOC_MMAP_THRESHOLD_" ;;
