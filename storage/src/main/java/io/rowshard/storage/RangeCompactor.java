@@ -1,10 +1,8 @@
 package io.rowshard.storage;
 
-import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import io.rowshard.protocol.cluster.Replicas;
@@ -56,7 +54,8 @@ final class RangeCompactor implements CompactionJobSource {
   private final StorageConfig config;
   private final CompactionScheduler scheduler;
   private final Runnable onRunsChanged;
-  private final Runnable onPurged;
+  private final RepairBacklog repairs;
+  private final PurgeProgress purge;
   private final RunEstimator estimator;
   private final List<Job> running = new ArrayList<>();
 
@@ -65,21 +64,6 @@ final class RangeCompactor implements CompactionJobSource {
 
   /** Backoff is by run, so that an unreadable one does not hold up the rest of its range. */
   private final Map<Run, RunFailures> failures = new LinkedHashMap<>();
-
-  /** In ascending order of redundancy. */
-  private final List<Run> damagedRuns = new ArrayList<>();
-
-  /** Intact runs whose replicas span too few racks. */
-  private final List<Run> misplacedRuns = new ArrayList<>();
-
-  /** Cold runs that were replicated for want of holders, or that no merge has rewritten. */
-  private final List<Run> uncodedRuns = new ArrayList<>();
-
-  /** Inherited runs that keep the range from merging with a neighbor. */
-  private final List<Run> untrimmedRuns = new ArrayList<>();
-
-  /** A purge must merge the runs up to this one, which ends a sorted run. */
-  private @Nullable Run lastUnpurgedRun;
 
   /** The inputs of the last maintenance, if it found no work and none has arisen since. */
   private @Nullable MaintenanceInputs settledInputs;
@@ -95,7 +79,8 @@ final class RangeCompactor implements CompactionJobSource {
     this.state = state;
     this.scheduler = scheduler;
     this.onRunsChanged = onRunsChanged;
-    this.onPurged = onPurged;
+    repairs = new RepairBacklog(state);
+    purge = new PurgeProgress(state, onPurged);
     config = state.engine.config();
     estimator = new RunEstimator(state, () -> state.engine.loop().execute(this::startDueJobs));
   }
@@ -118,22 +103,11 @@ final class RangeCompactor implements CompactionJobSource {
   }
 
   private boolean hasWork() {
-    return dueMerge != null
-        || !running.isEmpty()
-        || lastUnpurgedRun != null
-        || getRepairBacklogRunCount() + uncodedRuns.size() + untrimmedRuns.size() > 0;
+    return dueMerge != null || !running.isEmpty() || purge.isPending() || !repairs.isEmpty();
   }
 
   private void findDueWork() {
-    RunFiles files = state.runContext.files();
-    damagedRuns.clear();
-    misplacedRuns.clear();
-    for (Run run : state.getRuns()) {
-      if (files.needsRepair(run.getInfo().getFile())) {
-        (files.isDamaged(run.getInfo().getFile()) ? damagedRuns : misplacedRuns).add(run);
-      }
-    }
-    damagedRuns.sort(comparingInt(this::getRedundancy));
+    repairs.findDamagedRuns();
     if (state.isInSnapshot) {
       updateDueMerge();
       return;
@@ -147,7 +121,7 @@ final class RangeCompactor implements CompactionJobSource {
 
   /** Finds at most one, and none while a merge may be about to replace it. */
   private void findUncodedRun() {
-    uncodedRuns.clear();
+    repairs.clearUncodedRuns();
     if (dueMerge != null || !running.isEmpty()) {
       return;
     }
@@ -159,7 +133,7 @@ final class RangeCompactor implements CompactionJobSource {
         .flatMap(index -> sortedRuns.get(index).stream())
         .filter(run -> !isBusy(run) && state.runContext.files().canCode(run.getInfo().getFile()))
         .findFirst()
-        .ifPresent(uncodedRuns::add);
+        .ifPresent(repairs::addUncodedRun);
   }
 
   void handleFlush(Run run) {
@@ -170,30 +144,17 @@ final class RangeCompactor implements CompactionJobSource {
   }
 
   void trimInheritedRuns() {
-    untrimmedRuns.clear();
-    state.getRuns().stream().filter(state::isInherited).forEach(untrimmedRuns::add);
+    repairs.findUntrimmedRuns();
     startDueJobs();
   }
 
   void startPurge() {
-    setUnpurgedRuns(state.getRuns());
+    purge.startPurge();
     startDueJobs();
   }
 
-  private void setUnpurgedRuns(List<Run> runs) {
-    lastUnpurgedRun = Iterables.getLast(runs, null);
-    if (runs.isEmpty()) {
-      state.retainedMarkerMillis = 0;
-      onPurged.run();
-    }
-  }
-
-  private List<Run> listUnpurgedRuns() {
-    return state.getRuns().subList(0, state.getRuns().indexOf(lastUnpurgedRun) + 1);
-  }
-
   PurgeState getPurgeState() {
-    List<Run> runs = listUnpurgedRuns();
+    List<Run> runs = purge.listUnpurgedRuns();
     if (runs.isEmpty()) {
       return PurgeState.COMPLETE;
     }
@@ -266,9 +227,7 @@ final class RangeCompactor implements CompactionJobSource {
   }
 
   private boolean isRetryDue(Run run) {
-    return failures.containsKey(run)
-        && Stream.of(damagedRuns, misplacedRuns, uncodedRuns, untrimmedRuns)
-            .anyMatch(dueRuns -> dueRuns.contains(run));
+    return failures.containsKey(run) && repairs.containsRun(run);
   }
 
   private @Nullable Merge chooseMerge() {
@@ -320,9 +279,7 @@ final class RangeCompactor implements CompactionJobSource {
   private void replaceRuns(List<Run> inputs, List<Run> outputs, boolean isPurge) {
     int outputEndIndex = state.getRuns().indexOf(inputs.get(0)) + outputs.size();
     state.replaceRuns(inputs, outputs);
-    if (lastUnpurgedRun != null && inputs.contains(lastUnpurgedRun)) {
-      setUnpurgedRuns(state.getRuns().subList(0, isPurge ? 0 : outputEndIndex));
-    }
+    purge.handleReplacement(inputs, outputEndIndex, isPurge);
     estimator.removeEstimates(inputs);
     clearDueRepairs(inputs);
     dueMerge = null;
@@ -330,10 +287,7 @@ final class RangeCompactor implements CompactionJobSource {
 
   private void clearDueRepairs(List<Run> runs) {
     runs.forEach(failures::remove);
-    damagedRuns.removeAll(runs);
-    misplacedRuns.removeAll(runs);
-    uncodedRuns.removeAll(runs);
-    untrimmedRuns.removeAll(runs);
+    repairs.removeRuns(runs);
   }
 
   /** Returns whether a job is rewriting {@code run}, or will try again later. */
@@ -346,17 +300,14 @@ final class RangeCompactor implements CompactionJobSource {
   /** Returns the inputs of this range's next job in {@code queue}, or none. */
   private List<Run> findDueInputs(Queue queue) {
     if (queue == Queue.PURGE) {
-      List<Run> runs = listUnpurgedRuns();
+      List<Run> runs = purge.listUnpurgedRuns();
       return runs.stream().anyMatch(this::isBusy) ? List.of() : runs;
     }
     if (queue == Queue.REPAIR || queue == Queue.RELOCATION) {
       Stream<Run> runs =
           queue == Queue.REPAIR
-              ? damagedRuns.stream()
-              : Stream.concat(
-                  misplacedRuns.stream(),
-                  Stream.concat(uncodedRuns.stream(), untrimmedRuns.stream())
-                      .filter(run -> dueMerge == null));
+              ? repairs.streamDamagedRuns()
+              : repairs.streamRelocations(dueMerge != null);
       return runs.filter(run -> !isBusy(run)).limit(1).toList();
     }
     if (dueMerge == null) {
@@ -386,14 +337,10 @@ final class RangeCompactor implements CompactionJobSource {
   @Override
   public int getJobPriority(Queue queue) {
     return switch (queue) {
-      case REPAIR -> -getRedundancy(findDueInputs(queue).get(0));
+      case REPAIR -> -repairs.getRedundancy(findDueInputs(queue).get(0));
       case RECLAMATION -> -Ints.saturatedCast(requireNonNull(dueMerge).estimatedOutputBytes);
       case PURGE, SMALL_MERGE, LARGE_MERGE, RELOCATION -> state.getRuns().size();
     };
-  }
-
-  private int getRedundancy(Run run) {
-    return state.runContext.files().getRedundancy(run.getInfo().getFile());
   }
 
   /** Returns 0 up to twice the least fan-in of overdue runs, rising to 1 at eight times. */
@@ -403,7 +350,7 @@ final class RangeCompactor implements CompactionJobSource {
 
   @Override
   public int getRepairBacklogRunCount() {
-    return damagedRuns.size() + misplacedRuns.size();
+    return repairs.countRepairs();
   }
 
   @Override
@@ -445,7 +392,7 @@ final class RangeCompactor implements CompactionJobSource {
         || scheduler.isRepairing()) {
       return FileCopy.refuseMove(file.getFileId(), "other jobs go first");
     }
-    if (lastUnpurgedRun != null || (dueMerge != null && dueMerge.inputs.contains(run))) {
+    if (purge.isPending() || (dueMerge != null && dueMerge.inputs.contains(run))) {
       return FileCopy.refuseMove(file.getFileId(), "a merge or purge will replace it");
     }
     if (isTrim ? state.isInSnapshot || files.isClusterFull() : !files.canMove(file, serverIds)) {
@@ -511,10 +458,10 @@ final class RangeCompactor implements CompactionJobSource {
     RunFiles files = state.runContext.files();
     FileInfo file = run.getInfo().getFile();
     StorageMetrics metrics = state.engine.metrics();
-    if (queue == Queue.RELOCATION && uncodedRuns.contains(run) && files.canCode(file)) {
+    if (queue == Queue.RELOCATION && repairs.isUncoded(run) && files.canCode(file)) {
       return new Compaction(List.of(run), WriteClass.CODED, metrics.compaction, onEnd);
     }
-    if (queue == Queue.RELOCATION && untrimmedRuns.contains(run)) {
+    if (queue == Queue.RELOCATION && repairs.isUntrimmed(run)) {
       return new Compaction(List.of(run), WriteClass.MERGE, metrics.compaction, onEnd);
     }
     if (!files.needsRepair(file)) {
