@@ -99,6 +99,7 @@ Add each new design entry or measurement to the index below.
 - [How much load a slow server keeps](design/failover/slow-servers.md)
 - [Who takes over the load](design/failover/even-spread.md)
 - [A rack's ranges on a slow survivor](design/failover/slow-survivors.md)
+- [Capacity from CPU pressure](design/failover/cpu-pressure.md)
 - [Writes before replay](design/failover/writes-before-replay.md)
 
 ### Coordinator

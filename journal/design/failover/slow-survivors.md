@@ -72,7 +72,7 @@ That test prefers even counts, because its delays are short and independent of t
 
 ## What remains
 
-1. A server that has only shed load, like node18, still takes two shares. A share in proportion to the load that a server last handled with a normal delay would cover both kinds. A return to one share for all is simpler, but needs the limit of the test above to be reconsidered.
+1. A server that had only shed load, like node18, still took two shares. Its [CPU pressure](cpu-pressure.md) now limits its share.
 2. Why single gets waited 17 s on node11, whose counters waited at most 5.7 s, is not known. A get that is refused joins the end of the queue again, which would give such a tail. The reproduction did not show it on main.
 3. node11's datagram thread was almost idle from second 101 to 104, and its TCP relay was busier. Clients repeat a late datagram on TCP, which costs a saturated server more.
 4. The limit on a write slice deserves a paired run without it.

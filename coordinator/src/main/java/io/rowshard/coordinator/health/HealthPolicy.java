@@ -47,9 +47,6 @@ final class HealthPolicy {
    */
   private static final int REGAIN_QUARANTINES = 6;
 
-  /** With this much more CPU pressure than the median, 5% of the writes take over 150 ms. */
-  private static final double HIGH_PRESSURE = 0.1;
-
   /** The usual delay is averaged over this many slow timeouts, which exceed a failover's stall. */
   private static final int USUAL_DELAY_TIMEOUTS = 5;
 
@@ -85,8 +82,7 @@ final class HealthPolicy {
   private final List<Eviction> evictions = new ArrayList<>();
   private final DelayLimits delayLimits;
   private final double usualDelayMillis;
-  private final double usualPressure;
-  private final double meanRangeCount;
+  private final CpuPressures pressures;
   private final FaultBudget budget;
   private long graceEndNanos;
 
@@ -113,9 +109,7 @@ final class HealthPolicy {
     double weight = Math.min(1, elapsedTimeouts / USUAL_DELAY_TIMEOUTS);
     usualDelayMillis =
         (1 - weight) * previous.usualDelayMillis() + weight * delayLimits.usualMillis();
-    usualPressure =
-        Quartiles.computeMedian(observations.stream().mapToDouble(Observation::cpuPressure));
-    meanRangeCount = observations.stream().mapToInt(Observation::rangeCount).average().orElse(0);
+    pressures = CpuPressures.computePressures(observations);
     budget =
         new FaultBudget(members, downCount, recentEvictions, nowNanos - config.startupGraceNanos());
   }
@@ -227,6 +221,9 @@ final class HealthPolicy {
     Capacity previous = member.health.capacity();
     Quarantine quarantine = member.health.quarantine();
     double elapsedTimeouts = (double) elapsedNanos / config.slowTimeoutNanos();
+    boolean isShortOfCpu =
+        delayLimits.isDelayRaised(member.observed)
+            && pressures.isLoadExcessive(member.observed, previous);
     Capacity next;
     if (member.observed.liveness().isAtLeast(Liveness.UNREACHABLE) || isSingleStall(member)) {
       next =
@@ -235,9 +232,9 @@ final class HealthPolicy {
               /* delayMillis= */ 0,
               /* mayShed= */ false,
               /* isSevere= */ false);
-    } else if (delayLimits.isDelayHigh(member.observed) || isShortOfCpu(member)) {
+    } else if (delayLimits.isDelayHigh(member.observed) || isShortOfCpu) {
       // A recovery explains a delay, but not a lack of CPU. It must not end in an eviction.
-      int timeoutFactor = isShortOfCpu(member) ? 1 : getTimeoutFactor(member);
+      int timeoutFactor = isShortOfCpu ? 1 : getTimeoutFactor(member);
       next =
           previous.addHighDelay(
               elapsedTimeouts / timeoutFactor,
@@ -255,7 +252,11 @@ final class HealthPolicy {
                 remainingNanos <= 0 ? 1 : (double) elapsedNanos / (elapsedNanos + remainingNanos));
       }
     }
-    next = next.addPressure(elapsedTimeouts, getExcessPressure(member), getLoadShare(member));
+    next =
+        next.addPressure(
+            elapsedTimeouts,
+            pressures.getExcess(member.observed),
+            pressures.getLoadShare(member.observed));
     member.health = member.health.withCapacity(next);
     if (previous.isShedding() && !next.isShedding()) {
       quarantineServer(member, /* isCrash= */ false);
@@ -263,27 +264,6 @@ final class HealthPolicy {
     if (!next.isSlow() && usualDelayMillis > next.avoidedDelayMillis()) {
       restoreCapacity(member); // Its ranges wait for longer on their new owners.
     }
-  }
-
-  /**
-   * Returns whether the server has more load than its CPU pressure permits. That shows seconds
-   * before its delay is high, while planned moves are still fast.
-   */
-  private boolean isShortOfCpu(Member member) {
-    double pressure = getExcessPressure(member);
-    return pressure > HIGH_PRESSURE
-        && delayLimits.isDelayRaised(member.observed)
-        && Math.min(getLoadShare(member), member.health.capacity().share())
-            > Capacity.computeShareUnderPressure(pressure);
-  }
-
-  private double getExcessPressure(Member member) {
-    return member.observed.cpuPressure() - usualPressure;
-  }
-
-  /** Counts one range more, because a healthy server of a small table may have none. */
-  private double getLoadShare(Member member) {
-    return (member.observed.rangeCount() + 1) / (meanRangeCount + 1);
   }
 
   /** A log that commits nothing may wait for other servers, so only its own symptom applies. */
