@@ -173,7 +173,7 @@ final class ConnectCluster implements AutoCloseable {
   }
 
   String readWorkerLog(int index) throws IOException {
-    return readLog(getWorkerName(index));
+    return processes.containsKey(getWorkerName(index)) ? readLog(getWorkerName(index)) : "";
   }
 
   HttpResponse<String> callWorker(int index, String method, String path, Map<String, String> body)
