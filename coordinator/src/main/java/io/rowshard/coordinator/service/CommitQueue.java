@@ -31,7 +31,8 @@ public final class CommitQueue {
    */
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(4);
 
-  private record Call(CommitRequest request, Responder<CommitResponse> responder) {}
+  private record Call(
+      CommitRequest request, Responder<CommitResponse> responder, boolean hasRelease) {}
 
   private final SlicedExecutor executor;
   private final BiConsumer<CommitRequest, Responder<CommitResponse>> handler;
@@ -56,7 +57,10 @@ public final class CommitQueue {
 
   /** A server awaits only its last attempt, so that takes the turn of a waiting one. */
   public void addCommit(CommitRequest request, Responder<CommitResponse> responder) {
-    Call replaced = callsByLogId.put(request.getLogId(), new Call(request, responder));
+    boolean hasRelease =
+        request.getRangesList().stream()
+            .anyMatch(update -> update.getKind() != RangeUpdate.Kind.SERVE);
+    Call replaced = callsByLogId.put(request.getLogId(), new Call(request, responder, hasRelease));
     if (replaced != null) {
       replaced.responder().fail(Code.UNAVAILABLE, "a later Commit replaced this one");
     }
@@ -84,19 +88,14 @@ public final class CommitQueue {
     isUrgentTurn = !isUrgentTurn;
     if (isUrgentTurn) {
       for (Call call : callsByLogId.values()) {
-        if (isUrgent(call.request())) {
-          return callsByLogId.remove(call.request().getLogId());
+        // A server has one commit outstanding, so its fences and opens also wait for a routine one.
+        int logId = call.request().getLogId();
+        if (call.hasRelease() || hasOpeningRanges.test(logId)) {
+          return callsByLogId.remove(logId);
         }
       }
     }
     return callsByLogId.removeFirst();
-  }
-
-  /** A server has one commit outstanding, so its fences and opens also wait for a routine one. */
-  private boolean isUrgent(CommitRequest request) {
-    return hasOpeningRanges.test(request.getLogId())
-        || request.getRangesList().stream()
-            .anyMatch(update -> update.getKind() != RangeUpdate.Kind.SERVE);
   }
 
   /** Fails the waiting calls. The loop must run no further task. */

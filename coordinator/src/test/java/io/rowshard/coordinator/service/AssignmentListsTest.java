@@ -13,9 +13,11 @@ import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,15 +39,10 @@ class AssignmentListsTest {
     long emptyTag = AssignmentLists.computeTag(metadata, source);
     Range range = metadata.createRange(RangeRecord.newBuilder().setTableId(1), source);
     long openingTag = AssignmentLists.computeTag(metadata, source);
-    metadata.updateRange(
-        range,
-        range.decodeRecord().toBuilder()
-            .clearPendingLogs()
-            .setDataLogId(source.id)
-            .setDataEpoch(range.getEpoch())
-            .build());
-    assertThat(List.of(emptyTag, openingTag, AssignmentLists.computeTag(metadata, source)))
-        .doesNotHaveDuplicates();
+    openRange(range);
+    assertThat(AssignmentLists.computeTag(metadata, source))
+        .isNotEqualTo(emptyTag)
+        .isEqualTo(openingTag);
 
     long emptyTargetTag = AssignmentLists.computeTag(metadata, target);
     metadata.assignRange(
@@ -72,9 +69,46 @@ class AssignmentListsTest {
     assertThat(AssignmentLists.computeTag(metadata, owner)).isEqualTo(initialTag);
   }
 
+  @Test
+  void tagFollowsEachOpenUntilTheListHasAllRecords() {
+    Log log = createRangesWithLongKeys();
+    Set<Long> tags = new HashSet<>();
+
+    for (Range range : List.copyOf(log.ranges)) {
+      assertThat(tags.add(AssignmentLists.computeTag(metadata, log))).isTrue();
+      if (countRecords(AssignmentLists.buildList(metadata, log, 1)) == log.openingRangeCount) {
+        break;
+      }
+      openRange(range);
+    }
+
+    assertThat(tags).hasSizeBetween(450, 500);
+  }
+
   /** An owner drops each unlisted range, with the pending records that it has acknowledged. */
   @Test
   void listThatLacksSpaceForRecordsStillNamesEveryRange() {
+    AssignmentList list = AssignmentLists.buildList(metadata, createRangesWithLongKeys(), 1);
+
+    assertThat(list.getAssignmentsCount()).isEqualTo(RANGE_COUNT);
+    assertThat(countRecords(list)).isBetween(2_000L, 2_048L);
+  }
+
+  private static long countRecords(AssignmentList list) {
+    return list.getAssignmentsList().stream().filter(Assignment::hasRecord).count();
+  }
+
+  private void openRange(Range range) {
+    metadata.updateRange(
+        range,
+        range.decodeRecord().toBuilder()
+            .clearPendingLogs()
+            .setDataLogId(range.getOwner().id)
+            .setDataEpoch(range.getEpoch())
+            .build());
+  }
+
+  private Log createRangesWithLongKeys() {
     Log log = openLog("a");
     for (int index = 0; index < RANGE_COUNT; index++) {
       metadata.createRange(
@@ -84,12 +118,7 @@ class AssignmentListsTest {
               .setEndKey(createLongKey(index + 1)),
           log);
     }
-
-    AssignmentList list = AssignmentLists.buildList(metadata, log, 1);
-
-    assertThat(list.getAssignmentsCount()).isEqualTo(RANGE_COUNT);
-    assertThat(list.getAssignmentsList().stream().filter(Assignment::hasRecord).count())
-        .isBetween(2_000L, 2_048L);
+    return log;
   }
 
   private Log openLog(String host) {

@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,9 @@ public final class CoordinatorClient {
 
   /** For a response, beyond the time for which the request asks the coordinator to hold it. */
   static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  /** Equals the coordinator's own timeout for a commit of metadata, which ends its term. */
+  private static final long RESPONSIVE_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
   private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(10);
@@ -64,10 +69,17 @@ public final class CoordinatorClient {
       long timeoutNanos,
       Consumer<R> onResponse,
       Consumer<IOException> onFailure) {
+    startAttempt(channel -> channel.call(method, request, timeoutNanos), onResponse, onFailure);
+  }
+
+  private <R> void startAttempt(
+      Function<RpcChannel, CompletableFuture<R>> sender,
+      Consumer<R> onResponse,
+      Consumer<IOException> onFailure) {
     int index = activeIndex;
     RpcChannel channel = channels.get(index);
     loop.observe(
-        channel.call(method, request, timeoutNanos),
+        sender.apply(channel),
         response -> {
           failures.clear();
           onResponse.accept(response);
@@ -106,13 +118,46 @@ public final class CoordinatorClient {
       long waitNanos,
       BooleanSupplier needed,
       Consumer<R> onResponse) {
+    repeatAttempts(
+        method,
+        channel -> channel.call(method, requestFactory.get(), waitNanos + TIMEOUT_NANOS),
+        needed,
+        onResponse);
+  }
+
+  /**
+   * As {@link #callUntilAnswered}, but an attempt continues while its coordinator answers
+   * keep-alives. A repetition would add a connection and a watch to that coordinator's backlog. The
+   * caller must send heartbeats, which {@linkplain #selectCoordinator find} a successor.
+   */
+  public <Q, R> void callWhileResponsive(
+      Method<Q, R> method,
+      Supplier<Q> requestFactory,
+      BooleanSupplier needed,
+      Consumer<R> onResponse) {
+    repeatAttempts(
+        method,
+        channel ->
+            channel.callWhileResponsive(
+                method,
+                requestFactory.get(),
+                TIMEOUT_NANOS / 2,
+                TIMEOUT_NANOS / 2,
+                RESPONSIVE_TIMEOUT_NANOS),
+        needed,
+        onResponse);
+  }
+
+  private <R> void repeatAttempts(
+      Method<?, R> method,
+      Function<RpcChannel, CompletableFuture<R>> sender,
+      BooleanSupplier needed,
+      Consumer<R> onResponse) {
     if (!needed.getAsBoolean()) {
       return;
     }
-    call(
-        method,
-        requestFactory.get(),
-        waitNanos + TIMEOUT_NANOS,
+    startAttempt(
+        sender,
         onResponse,
         failure -> {
           Code code = RpcException.getCode(failure);
@@ -121,9 +166,7 @@ public final class CoordinatorClient {
             LOG.error("The coordinator refused {}: {}", method.name(), failure.getMessage());
             delayNanos += TIMEOUT_NANOS;
           }
-          loop.schedule(
-              delayNanos,
-              () -> callUntilAnswered(method, requestFactory, waitNanos, needed, onResponse));
+          loop.schedule(delayNanos, () -> repeatAttempts(method, sender, needed, onResponse));
         });
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.protocol.Methods;
+import io.rowshard.protocol.proto.CommitRequest;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.proto.WatchRequest;
@@ -137,6 +138,21 @@ final class HeartbeatSenderTest {
   }
 
   @Test
+  void commitWaitsForABusyCoordinatorWithoutRepetitionUntilASuccessorIsActive() {
+    sendStatuses(2);
+    client.callWhileResponsive(
+        Methods.COMMIT, CommitRequest::getDefaultInstance, () -> true, response -> {});
+
+    sendStatuses(40);
+    assertThat(List.of(first.commitCount, second.commitCount)).containsExactly(1, 0);
+
+    first.isActive = false;
+    second.isActive = true;
+    sendStatuses(3);
+    assertThat(second.commitCount).isOne();
+  }
+
+  @Test
   void reportsThatAreDueWhileTheCoordinatorIsLateReachIt() {
     sendStatuses(1);
     first.process.pause();
@@ -174,6 +190,7 @@ final class HeartbeatSenderTest {
     final List<HeartbeatRequest> heartbeats = new ArrayList<>();
     boolean isActive;
     int refusalCount;
+    int commitCount;
 
     FakeCoordinator(String host) throws IOException {
       address = new Address(host, 8900);
@@ -193,6 +210,7 @@ final class HeartbeatSenderTest {
       server.register(
           Methods.WATCH,
           (request, responder) -> responder.respond(WatchResponse.getDefaultInstance()));
+      server.register(Methods.COMMIT, (request, responder) -> commitCount++);
       server.listen(address, 1 << 20);
     }
 
