@@ -19,8 +19,8 @@ import java.util.Deque;
  * and whose steps were cheap, go before <em>bulk</em> flows. Cost is elapsed time, so no kind of
  * request can be more expensive than it is accounted for.
  *
- * <p>The requests of an {@link IntakeQueue} start in the time of the sparse flows, and their cheap
- * tasks run at once.
+ * <p>The requests of an {@link IntakeQueue} start before the flows, for most of the time, and their
+ * cheap tasks run at once.
  *
  * <p>A step that cannot be divided may <em>overrun</em> the slice. Another request needs several
  * iterations of the loop, and would wait for an overrun in each. Ranges that overrun repeatedly
@@ -33,6 +33,9 @@ public final class FairScheduler {
   }
 
   static final int QUANTA_PER_SLICE = 16;
+
+  /** The intake queue is fair among tenants, and gets this multiple of the time of all flows. */
+  static final int INTAKE_WEIGHT = 3;
 
   /** A single overrun may be a pause of the process. */
   private static final int MIN_PAUSED_OVERRUN_COUNT = 2;
@@ -50,6 +53,9 @@ public final class FairScheduler {
 
   /** How much longer sparse flows have recently run than bulk ones. Neither kind can starve. */
   private long sparseLeadNanos;
+
+  /** The same for the intake queue against all flows, after {@link #INTAKE_WEIGHT}. */
+  private long intakeLeadNanos;
 
   /** Until then, no range with repeated overruns takes a step. */
   private long overrunPauseEndNanos;
@@ -131,10 +137,10 @@ public final class FairScheduler {
     sliceFactor = lengthNanos / sliceNanos;
     usedSliceNanos = sliceNanos - lengthNanos;
     while (true) {
-      boolean canRunSparse =
-          (!sparseFlows.isEmpty() || intake.hasRequests()) && capacity.permitsStep(true);
+      boolean canRunSparse = !sparseFlows.isEmpty() && capacity.permitsStep(true);
       boolean canRunBulk = !bulkFlows.isEmpty() && capacity.permitsStep(false);
-      if (!canRunSparse && !canRunBulk) {
+      boolean canRunFlow = canRunSparse || canRunBulk;
+      if (!canRunFlow && !intake.hasRequests()) {
         usedSliceNanos = Math.max(0, usedSliceNanos);
         return;
       }
@@ -142,18 +148,23 @@ public final class FairScheduler {
         scheduleSlice();
         return;
       }
-      boolean isSparse = canRunSparse && (!canRunBulk || sparseLeadNanos <= 0);
       long previousNanos = usedSliceNanos;
-      if (isSparse && sparseFlows.isEmpty()) {
+      if (intake.hasRequests() && (!canRunFlow || intakeLeadNanos <= 0)) {
         startNextRequest();
-      } else {
-        runTurn((isSparse ? sparseFlows : bulkFlows).remove());
+        intakeLeadNanos =
+            limitLead(intakeLeadNanos + (usedSliceNanos - previousNanos) / INTAKE_WEIGHT);
+        continue;
       }
+      boolean isSparse = canRunSparse && (!canRunBulk || sparseLeadNanos <= 0);
+      runTurn((isSparse ? sparseFlows : bulkFlows).remove());
       long turnNanos = usedSliceNanos - previousNanos;
-      sparseLeadNanos =
-          Longs.constrainToRange(
-              sparseLeadNanos + (isSparse ? turnNanos : -turnNanos), -sliceNanos, sliceNanos);
+      sparseLeadNanos = limitLead(sparseLeadNanos + (isSparse ? turnNanos : -turnNanos));
+      intakeLeadNanos = limitLead(intakeLeadNanos - turnNanos);
     }
+  }
+
+  private long limitLead(long leadNanos) {
+    return Longs.constrainToRange(leadNanos, -sliceNanos, sliceNanos);
   }
 
   private void startNextRequest() {

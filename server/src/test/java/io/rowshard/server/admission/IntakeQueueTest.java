@@ -26,15 +26,25 @@ final class IntakeQueueTest {
   /** The table of each request that has started. */
   private final List<Integer> startedTableIds = new ArrayList<>();
 
+  private int stepCount;
+
   /** Uses up the current slice, so that later requests queue. */
   @BeforeEach
   void createBacklog() {
+    assertThat(tryQueueRequest(BURST_TABLE_ID, 100)).as("queued without a backlog").isFalse();
+    submitTask(SLICE_NANOS);
+  }
+
+  /** Submits a task of one step, whose flows are sparse. */
+  private void submitTask(long stepNanos) {
     ClientAccount client = createClient(BURST_TABLE_ID);
+    client.getWriteFlow().isCheap = true;
     Task task =
-        new Task(client, client.getWriteFlow(), new Flow()) {
+        new Task(client, client.getWriteFlow(), client.getWriteFlow()) {
           @Override
           protected Status runStep(long deadlineNanos) {
-            loop.spendTime(SLICE_NANOS);
+            stepCount++;
+            loop.spendTime(stepNanos);
             return Status.DONE;
           }
 
@@ -48,7 +58,6 @@ final class IntakeQueueTest {
             throw new AssertionError("the task was refused");
           }
         };
-    assertThat(tryQueueRequest(BURST_TABLE_ID, 100)).as("queued without a backlog").isFalse();
     admission.getWriteScheduler().submit(task);
   }
 
@@ -117,6 +126,18 @@ final class IntakeQueueTest {
 
     simulation.runUntil(() -> startedTableIds.size() == lagCount + 100);
     assertThat(credits.getWindowBytes(createClient(BURST_TABLE_ID))).isPositive();
+  }
+
+  @Test
+  void queueAndCheapBatchesOfLargeRequestsStarveNeither() {
+    for (int index = 0; index < 2_000; index++) {
+      submitTask(REQUEST_NANOS / 10);
+    }
+    queueRequests(STEADY_TABLE_ID, 600, 100);
+
+    simulation.runUntil(() -> startedTableIds.size() >= 100 * FairScheduler.INTAKE_WEIGHT);
+
+    assertThat(stepCount).as("steps in the time of 100 requests").isBetween(950, 1_050);
   }
 
   @Test
