@@ -43,6 +43,7 @@ final class FleetLoad {
   private static final int MANIFESTS_PER_SECOND = 6;
   private static final int REPORT_SECONDS = 5;
   private static final int THREAD_COUNT = 8;
+  private static final int FILLING_SERVER_COUNT = 8;
 
   private final List<NettyRuntime> runtimes;
 
@@ -91,9 +92,12 @@ final class FleetLoad {
       if (hasStreams) {
         getLoop(index).execute(runs.get(index)::fillChanges);
       }
-      Thread.sleep(60);
+      waitForCommits(Math.max(0, index - FILLING_SERVER_COUNT));
     }
-    Thread.sleep(SECONDS.toMillis(REPORT_SECONDS));
+    // The steady phase must not measure a backlog of the fill.
+    for (int index = 0; index < serverCount; index++) {
+      waitForCommits(index);
+    }
     for (int index = 0; index < serverCount; index++) {
       int serverIndex = index;
       getLoop(index)
@@ -107,6 +111,13 @@ final class FleetLoad {
     }
     stopServers(0, 1);
     stopServers(1, serverCount / 10);
+  }
+
+  private void waitForCommits(int serverIndex) throws Exception {
+    NettyRuntime runtime = runtimes.get(serverIndex % THREAD_COUNT);
+    while (runtime.call(servers.get(serverIndex)::hasUncommittedChanges)) {
+      Thread.sleep(1);
+    }
   }
 
   private EventLoop getLoop(int serverIndex) {

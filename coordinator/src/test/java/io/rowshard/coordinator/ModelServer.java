@@ -412,6 +412,10 @@ public final class ModelServer {
     loop.execute(this::sendCommit);
   }
 
+  boolean hasUncommittedChanges() {
+    return committing || !pendingUpdates.isEmpty();
+  }
+
   private void sendCommit() {
     if (committing || getLogId() == 0 || (pendingUpdates.isEmpty() && pendingLog == null)) {
       return;
