@@ -52,6 +52,7 @@ final class DurableSnapLog extends FileTxnSnapLog {
   private final AtomicBoolean skipsSnapshot = new AtomicBoolean();
   private final PendingSnapshot pendingSnapshot;
   private volatile long appendedZxid;
+  private volatile long syncedZxid;
   private volatile @Nullable MetadataArchive archive;
   private volatile long logMarginBytes;
   private volatile long syncedLogBytes;
@@ -133,6 +134,7 @@ final class DurableSnapLog extends FileTxnSnapLog {
       verifyReceivedTree(tree);
       rollLog();
       appendedZxid = 0;
+      syncedZxid = 0;
       pendingSnapshot.resetHistory();
       MetadataArchive target = archive;
       if (target != null) {
@@ -219,11 +221,15 @@ final class DurableSnapLog extends FileTxnSnapLog {
     checkUsable();
     try {
       long zxid = appendedZxid;
+      if (zxid == syncedZxid) {
+        return; // A follower's timeout allows its candidate only the two syncs of the epoch.
+      }
       super.commit();
       // Without preallocation, ZooKeeper knows the size only until the next append.
       syncedLogBytes = super.getTotalLogSize();
       syncDirectory(getSnapDir());
       pendingSnapshot.recordSync(zxid);
+      syncedZxid = zxid;
     } catch (IOException e) {
       throw recordFailure(e);
     }

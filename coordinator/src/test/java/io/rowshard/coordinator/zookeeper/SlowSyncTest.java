@@ -1,6 +1,6 @@
 package io.rowshard.coordinator.zookeeper;
 
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
@@ -16,8 +16,6 @@ import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ZabState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Every member's disk is slow, but within the 2.5 s that a leader waits for its followers. */
 final class SlowSyncTest {
@@ -28,9 +26,6 @@ final class SlowSyncTest {
   private final AtomicInteger candidateSyncCount = new AtomicInteger();
 
   @Test
-  @ExpectedToFail(
-      value = "A follower waits 5 s for its candidate, which first needs four syncs",
-      withExceptions = MultipleFailuresError.class)
   void followerWaitsForTheSyncsOfItsCandidate(@TempDir Path directory) throws Exception {
     try (Ensemble ensemble = new Ensemble(directory)) {
       ensemble.createCluster();
@@ -57,12 +52,7 @@ final class SlowSyncTest {
         Ensemble.waitUntil(
             () -> ensemble.hasQuorum() || standbys.stream().noneMatch(SlowSyncTest::isFollowing));
 
-        assertSoftly(
-            softly ->
-                softly
-                    .assertThat(ensemble.hasQuorum())
-                    .as("a quorum forms before the follower's timeout")
-                    .isTrue());
+        assertThat(ensemble.hasQuorum()).as("a quorum before the follower's timeout").isTrue();
       } finally {
         startLatch.countDown();
         endLatch.countDown();
