@@ -14,4 +14,5 @@ still needs that disk. The leader may miss a partition that began in the last 2.
 **Test:** `StalledMemberTest.leaderWithAHungLogContinuesIfItsStandbysCannotReachEachOther`, `CoordinatorReportsTest`.
 
 **Open:** With syncs of 4 s on the leader and 1.5 s on both standbys, the leader resigned for missed pings, and none was active 50 s later. a0193c9c does the
-same. With 3 s and 0.8 s, a successor was elected. `SlowSyncTest` shows [a cause](../../design/testing/open-bug-tests.md).
+same. With 3 s and 0.8 s, a successor was elected. [One cause](../../design/testing/open-bug-tests.md) is fixed: a candidate synced a log without unsynced transactions, so its follower
+waited for four syncs instead of two. `SlowSyncTest` covers that with syncs of 2 s. The run with a leader's syncs of 4 s was not repeated.
