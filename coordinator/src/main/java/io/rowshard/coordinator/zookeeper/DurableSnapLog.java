@@ -127,7 +127,10 @@ final class DurableSnapLog extends FileTxnSnapLog {
     // An IOException would make ZooKeeper end the process.
     checkState(!closed, "cannot write a snapshot in %s after its files were closed", getSnapDir());
     if (skipsSnapshot.getAndSet(false) && !receivedFromLeader) {
-      commit();
+      // A follower's timeout allows its candidate only the two syncs of the epoch.
+      if (appendedZxid != syncedZxid || failure != null) {
+        commit();
+      }
       return findMostRecentSnapshot();
     }
     if (receivedFromLeader) {
@@ -221,9 +224,6 @@ final class DurableSnapLog extends FileTxnSnapLog {
     checkUsable();
     try {
       long zxid = appendedZxid;
-      if (zxid == syncedZxid) {
-        return; // A follower's timeout allows its candidate only the two syncs of the epoch.
-      }
       super.commit();
       // Without preallocation, ZooKeeper knows the size only until the next append.
       syncedLogBytes = super.getTotalLogSize();
