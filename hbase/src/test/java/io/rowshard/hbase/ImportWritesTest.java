@@ -33,6 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes the cells of raw scans in the order of the mapper of Import and CopyTable. */
+@NeedsHBaseRuntime
 final class ImportWritesTest {
   private static final String IMPORTER = "org.apache.hadoop.hbase.mapreduce.Import$Importer";
   private static final byte[] KEY = toBytes("key");

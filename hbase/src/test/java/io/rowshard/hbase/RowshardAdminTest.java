@@ -43,6 +43,7 @@ import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** With {@link RealHBaseTest#ADDRESS_PROPERTY}, checks the same expectations against HBase. */
+@NeedsHBaseRuntime
 final class RowshardAdminTest {
   private static final byte[] KEY = Bytes.toBytes("key");
   private static final byte[] FAMILY = Bytes.toBytes("f");

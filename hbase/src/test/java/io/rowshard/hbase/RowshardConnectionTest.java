@@ -80,6 +80,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
+@NeedsHBaseRuntime
 final class RowshardConnectionTest {
   private static final TableName TABLE = TableName.valueOf("fleet", "readings");
   private static final byte[] KEY = Bytes.toBytes("key");

@@ -65,6 +65,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Schema changes that fail, are interrupted or run concurrently, and schemas after a restore. */
+@NeedsHBaseRuntime
 final class SchemaChangeTest {
   private static final byte[] KEY = Bytes.toBytes("key");
   private static final byte[] FAMILY = Bytes.toBytes("f");

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Opens the HBase schemas, snapshots and backup that commit a0193c9c wrote until a SIGKILL. */
+@NeedsHBaseRuntime
 final class SnapshotUpgradeTest {
   /** The fixture's metadata records the nodes' addresses. */
   private static final int BASE_PORT = 20_000;

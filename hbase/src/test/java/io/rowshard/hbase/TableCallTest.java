@@ -82,6 +82,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** The order, outcomes, deadlines and limits of the calls of tables and mutators. */
+@NeedsHBaseRuntime
 final class TableCallTest {
   private static final byte[] KEY = toBytes("key");
   private static final byte[] FAMILY = toBytes("f");

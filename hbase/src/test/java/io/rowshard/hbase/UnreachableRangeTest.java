@@ -28,6 +28,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** Calls to a table of two ranges, one of which has a dead owner and cannot fail over. */
+@NeedsHBaseRuntime
 final class UnreachableRangeTest {
   private static final TableName TABLE = TableName.valueOf("table");
   private static final byte[] HEALTHY_KEY = toBytes("a");
