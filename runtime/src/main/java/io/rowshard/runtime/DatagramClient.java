@@ -112,7 +112,7 @@ public final class DatagramClient {
       } else {
         if (state == State.NEW) {
           state = State.REQUESTED;
-          getStream().send(startControlFrame(OPEN, 0));
+          sendOnStream(startControlFrame(OPEN, 0));
         } else if (state != State.REQUESTED && loop.getMonotonicNanos() >= nextProbeNanos) {
           sendProbe();
         }
@@ -184,17 +184,17 @@ public final class DatagramClient {
         state = state == State.PROBING ? State.ACTIVE : state;
         return;
       }
-      byte[] message =
+      ByteBuf message =
           header.getFragmentCount() == 1 && isNextFrame(header.sequence())
               ? requireNonNull(codec).openMessage(header.sequence(), ByteBufUtil.getBytes(fragment))
               : null;
       if (message != null) {
-        applyAcknowledgement(message);
+        applyAcknowledgement(removeTrailer(message));
         if (!hasUnacknowledgedMessage()) {
           cancelTimer();
         }
         failureCount = Math.max(0, failureCount - 1);
-        deliverFrame(wrapContent(message));
+        deliverFrame(message);
       }
     }
 

@@ -1,5 +1,6 @@
 package io.rowshard.runtime;
 
+import io.netty.buffer.Unpooled;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -7,7 +8,6 @@ import io.netty.buffer.ByteBufAllocator;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
@@ -71,23 +71,27 @@ final class DatagramCodec {
         ? requireNonNull(applyCipher(Cipher.ENCRYPT_MODE, nonce, message))
         : ByteBuffer.allocate(message.length + CHECKSUM_BYTES)
             .put(message)
-            .putInt(computeChecksum(nonce, message))
+            .putInt(computeChecksum(nonce, message, message.length))
             .array();
   }
 
-  /** Returns the peer's message, or null if {@code sealed} is too short or fails verification. */
-  byte @Nullable [] openMessage(long sequence, byte[] sealed) {
+  /**
+   * Returns the peer's message, which may be a view of {@code sealed}, or null if that is too short
+   * or fails verification.
+   */
+  @Nullable ByteBuf openMessage(long sequence, byte[] sealed) {
     int messageBytes = sealed.length - (key == null ? CHECKSUM_BYTES : TAG_BYTES);
     if (messageBytes < FrameSequencer.TRAILER_BYTES) {
       return null;
     }
     byte[] nonce = createNonce(!isServer, sequence);
     if (key != null) {
-      return applyCipher(Cipher.DECRYPT_MODE, nonce, sealed);
+      byte[] message = applyCipher(Cipher.DECRYPT_MODE, nonce, sealed);
+      return message == null ? null : Unpooled.wrappedBuffer(message);
     }
-    byte[] message = Arrays.copyOf(sealed, messageBytes);
-    return ByteBuffer.wrap(sealed).getInt(messageBytes) == computeChecksum(nonce, message)
-        ? message
+    ByteBuf view = Unpooled.wrappedBuffer(sealed);
+    return view.getInt(messageBytes) == computeChecksum(nonce, sealed, messageBytes)
+        ? view.writerIndex(messageBytes)
         : null;
   }
 
@@ -95,10 +99,10 @@ final class DatagramCodec {
     return ByteBuffer.allocate(NONCE_BYTES).putInt(isFromServer ? 1 : 0).putLong(sequence).array();
   }
 
-  private static int computeChecksum(byte[] nonce, byte[] message) {
+  private static int computeChecksum(byte[] nonce, byte[] message, int messageBytes) {
     CRC32C checksum = new CRC32C();
     checksum.update(nonce);
-    checksum.update(message);
+    checksum.update(message, 0, messageBytes);
     return (int) checksum.getValue();
   }
 

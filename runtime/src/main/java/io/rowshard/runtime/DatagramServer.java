@@ -147,17 +147,18 @@ public final class DatagramServer {
     }
     long sequence = header.sequence();
     byte[] sealed = assembler.addFragment(header, datagram);
-    byte[] message = sealed == null ? null : grant.codec.openMessage(sequence, sealed);
-    if (message == null) {
+    ByteBuf content = sealed == null ? null : grant.codec.openMessage(sequence, sealed);
+    if (content == null) {
       return;
     }
-    ByteBuf content = FrameSequencer.wrapContent(message);
+    int messageBytes = content.readableBytes();
+    long peerReceivedCount = FrameSequencer.removeTrailer(content);
     AcceptedConnection connection = grant.connection;
-    inboundBytes.addAndGet(MESSAGE_OVERHEAD_BYTES + message.length);
+    inboundBytes.addAndGet(MESSAGE_OVERHEAD_BYTES + messageBytes);
     Runnable delivery =
         () -> {
-          inboundBytes.addAndGet(-MESSAGE_OVERHEAD_BYTES - message.length);
-          connection.receiveRequest(sequence, message, content, sender);
+          inboundBytes.addAndGet(-MESSAGE_OVERHEAD_BYTES - messageBytes);
+          connection.receiveRequest(sequence, peerReceivedCount, content, sender);
         };
     long delayNanos = maxDelayNanos.applyAsLong(content);
     if (delayNanos > 0) {
@@ -195,12 +196,12 @@ public final class DatagramServer {
       super(DatagramServer.this.allocator);
     }
 
-    void receiveRequest(long sequence, byte[] message, ByteBuf content, InetSocketAddress sender) {
+    void receiveRequest(long sequence, long peerReceivedCount, ByteBuf content, InetSocketAddress sender) {
       if (isNextFrame(sequence)) {
         requestCount++;
-        applyAcknowledgement(message);
+        applyAcknowledgement(peerReceivedCount);
         responseAddress = sender;
-        maxResponseBytes = Math.min(message.length, MAX_RESPONSE_BYTES);
+        maxResponseBytes = Math.min(content.readableBytes() + TRAILER_BYTES, MAX_RESPONSE_BYTES);
         deliverFrame(content);
       }
     }
@@ -260,7 +261,7 @@ public final class DatagramServer {
       grant = newGrant;
       toRelay.add(() -> addGrant(newGrant));
       ByteBuf frame = startControlFrame(GRANT, Long.BYTES + keyBytes);
-      getStream().send(frame.writeLong(connectionId).writeBytes(key));
+      sendOnStream(frame.writeLong(connectionId).writeBytes(key));
     }
 
     @Override

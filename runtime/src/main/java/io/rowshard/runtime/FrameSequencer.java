@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +49,9 @@ abstract class FrameSequencer implements Connection, Connection.Handler {
   /** The message of the last frame, unless the peer is sure to receive that frame. */
   private byte @Nullable [] unacknowledgedMessage;
 
+  /** False only if the stream has no pending bytes, so that a datagram need not touch it. */
+  private boolean mayHavePendingBytes;
+
   private boolean isClosed;
 
   FrameSequencer(ByteBufAllocator allocator) {
@@ -90,10 +92,6 @@ abstract class FrameSequencer implements Connection, Connection.Handler {
     return frame.readableBytes() - LENGTH_BYTES + TRAILER_BYTES;
   }
 
-  static ByteBuf wrapContent(byte[] message) {
-    return Unpooled.wrappedBuffer(message).writerIndex(message.length - TRAILER_BYTES);
-  }
-
   /** Counts and releases {@code frame}, and returns the message that the caller must send. */
   final byte[] createMessage(ByteBuf frame) {
     try {
@@ -116,7 +114,7 @@ abstract class FrameSequencer implements Connection, Connection.Handler {
       int contentBytes = message.length - TRAILER_BYTES;
       ByteBuf frame = startControlFrame(REPEAT, Long.BYTES + contentBytes);
       unacknowledgedMessage = null;
-      getStream().send(frame.writeLong(getLastSentSequence()).writeBytes(message, 0, contentBytes));
+      sendOnStream(frame.writeLong(getLastSentSequence()).writeBytes(message, 0, contentBytes));
     }
   }
 
@@ -133,9 +131,15 @@ abstract class FrameSequencer implements Connection, Connection.Handler {
     return sequence == receivedCount && !isClosed;
   }
 
+  /** Removes the trailer of {@code message}, and returns its count of received frames. */
+  static long removeTrailer(ByteBuf message) {
+    int contentEnd = message.writerIndex() - TRAILER_BYTES;
+    return message.writerIndex(contentEnd).getLong(contentEnd);
+  }
+
   /** Applies the acknowledgement of a message that {@link #isNextFrame}. */
-  final void applyAcknowledgement(byte[] message) {
-    if (ByteBuffer.wrap(message).getLong(message.length - TRAILER_BYTES) == sentCount) {
+  final void applyAcknowledgement(long peerReceivedCount) {
+    if (peerReceivedCount == sentCount) {
       unacknowledgedMessage = null;
     }
   }
@@ -164,6 +168,11 @@ abstract class FrameSequencer implements Connection, Connection.Handler {
       repeatMessage();
       sentCount++;
     }
+    sendOnStream(frame);
+  }
+
+  final void sendOnStream(ByteBuf frame) {
+    mayHavePendingBytes = true;
     getStream().send(frame);
   }
 
@@ -250,7 +259,9 @@ abstract class FrameSequencer implements Connection, Connection.Handler {
 
   @Override
   public final long getPendingBytes() {
-    return getStream().getPendingBytes();
+    long pendingBytes = mayHavePendingBytes ? getStream().getPendingBytes() : 0;
+    mayHavePendingBytes = pendingBytes > 0;
+    return pendingBytes;
   }
 
   @Override

@@ -40,6 +40,14 @@ final class IoLoop extends SingleThreadIoEventLoop {
    */
   private volatile long nextTimerNanos = Long.MAX_VALUE;
 
+  /** One queue entry for many tasks, since each entry from another core is a cache miss. */
+  private record TaskBatch(List<Runnable> tasks) implements Runnable {
+    @Override
+    public void run() {
+      tasks.forEach(Runnable::run);
+    }
+  }
+
   IoLoop(String threadName, IoHandlerFactory handlerFactory, Consumer<Throwable> failureHandler) {
     super(null, new DefaultThreadFactory(threadName, true), handlerFactory);
     this.failureHandler = failureHandler;
@@ -62,10 +70,10 @@ final class IoLoop extends SingleThreadIoEventLoop {
     wakeWithin(maxDelayNanos);
   }
 
-  /** As {@link #executeAfterIo}, for consecutive tasks with one wake-up. */
+  /** As {@link #executeAfterIo}, for consecutive tasks. Takes ownership of the list. */
   void executeAllAfterIo(List<Runnable> tasks) {
     if (!isShuttingDown()) {
-      submittedTasks.addAll(tasks);
+      submittedTasks.add(new TaskBatch(tasks));
       wakeWithin(0);
     }
   }
@@ -165,7 +173,11 @@ final class IoLoop extends SingleThreadIoEventLoop {
     int eventCount = delayNanos > 0 ? 0 : super.runIo();
     // A task leaves the queue only after the list has grown, so an OutOfMemoryError loses none.
     for (Runnable task; (task = submittedTasks.peek()) != null; submittedTasks.remove()) {
-      currentTasks.add(task);
+      if (task instanceof TaskBatch batch) {
+        currentTasks.addAll(batch.tasks);
+      } else {
+        currentTasks.add(task);
+      }
     }
     runCompletions();
     runGeneration();

@@ -75,7 +75,7 @@ final class DatagramFuzzTest {
             new DatagramCodec(CONNECTION_ID, createBytes(key.length), /* isServer= */ true)
                 .openMessage(5, sealed))
         .isNull();
-    assertThat(server.openMessage(5, sealed)).isEqualTo(message);
+    assertThat(server.openMessage(5, sealed)).isEqualTo(Unpooled.wrappedBuffer(message));
   }
 
   @Test
@@ -88,7 +88,7 @@ final class DatagramFuzzTest {
 
     assertThat(client.openMessage(5, sealed)).isNull();
     assertThat(server.openMessage(6, sealed)).isNull();
-    assertThat(server.openMessage(5, sealed)).isEqualTo(message);
+    assertThat(server.openMessage(5, sealed)).isEqualTo(Unpooled.wrappedBuffer(message));
   }
 
   /** This omits the connection ID, which is random, so that a damaged one selects no codec. */
@@ -152,9 +152,9 @@ final class DatagramFuzzTest {
       DatagramHeader header = DatagramHeader.read(datagram);
       byte[] sealed =
           header == null || header.isProbe() ? null : assembler.addFragment(header, datagram);
-      byte[] message = sealed == null ? null : codec.openMessage(header.sequence(), sealed);
+      ByteBuf message = sealed == null ? null : codec.openMessage(header.sequence(), sealed);
       if (message != null) {
-        messages.add(message);
+        messages.add(ByteBufUtil.getBytes(message));
       }
     }
     return messages;
