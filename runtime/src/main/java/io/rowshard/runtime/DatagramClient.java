@@ -24,12 +24,21 @@ import org.slf4j.LoggerFactory;
  * <p>A connection uses datagrams once the server has answered a probe of full size, so a path that
  * drops them delays no frame. It has one frame in flight, which bounds its rate. If no response
  * arrives in time, it repeats that frame on the stream, and stays there for a period that doubles.
+ * The timeout follows the server's latency, because the stream costs a slow server more packets.
  */
 public final class DatagramClient {
   private static final Logger LOG = LoggerFactory.getLogger(DatagramClient.class);
 
   /** Above a server's longest deferral and a commit, and below TCP's shortest timeout of 200 ms. */
   public static final long RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+
+  /** The timeout is this multiple of the recent peak latency, if that is longer. */
+  private static final int LATENCY_FACTOR = 3;
+
+  /** Bounds the delay that a lost datagram adds, at 600 ms. */
+  private static final long MAX_PEAK_LATENCY_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final long NO_REQUEST = Long.MAX_VALUE;
 
   /** Timeouts are rounded up to a multiple of this, so that they share timers. */
   private static final long TIMEOUT_STEP_NANOS = MILLISECONDS.toNanos(20);
@@ -96,7 +105,13 @@ public final class DatagramClient {
     private EventLoop.@Nullable Timer responseTimer;
     private long nextProbeNanos;
 
-    /** Rises with each probe and timeout, and falls with each response. */
+    /** When the unanswered deferrable frame was last sent, so that a loss is not latency. */
+    private long requestNanos = NO_REQUEST;
+
+    /** Falls by a quarter with each faster response. */
+    private long peakLatencyNanos;
+
+    /** Rises with each probe and timeout, and falls with each response to a probe or request. */
     private int failureCount;
 
     OutboundConnection() {
@@ -105,6 +120,7 @@ public final class DatagramClient {
 
     @Override
     public void sendDeferrable(ByteBuf frame) {
+      requestNanos = loop.getMonotonicNanos();
       if (isClosed() || hasUnacknowledgedMessage() || getMessageBytes(frame) > MAX_MESSAGE_BYTES) {
         send(frame);
       } else if (state == State.ACTIVE) {
@@ -121,9 +137,10 @@ public final class DatagramClient {
     }
 
     private void sendRequest(byte[] message) {
-      long nowNanos = loop.getMonotonicNanos();
-      long stepCount = (nowNanos + RESPONSE_TIMEOUT_NANOS) / TIMEOUT_STEP_NANOS + 1;
-      responseTimer = loop.schedule(stepCount * TIMEOUT_STEP_NANOS - nowNanos, this::handleTimeout);
+      long timeoutNanos = Math.max(RESPONSE_TIMEOUT_NANOS, LATENCY_FACTOR * peakLatencyNanos);
+      long stepCount = (requestNanos + timeoutNanos) / TIMEOUT_STEP_NANOS + 1;
+      responseTimer =
+          loop.schedule(stepCount * TIMEOUT_STEP_NANOS - requestNanos, this::handleTimeout);
       requireNonNull(codec)
           .sendMessage(
               getLastSentSequence(),
@@ -159,17 +176,31 @@ public final class DatagramClient {
     private void handleTimeout() {
       state = State.SUSPENDED;
       repeatMessage();
-      if (failureCount == 0) {
+      boolean isIsolated = failureCount == 0;
+      postponeProbe();
+      if (isIsolated) {
         sendProbe();
-      } else {
-        postponeProbe();
       }
     }
 
     @Override
     void repeatMessage() {
       cancelTimer();
+      if (hasUnacknowledgedMessage()) {
+        requestNanos = loop.getMonotonicNanos();
+      }
       super.repeatMessage();
+    }
+
+    @Override
+    void deliverFrame(ByteBuf content) {
+      if (requestNanos != NO_REQUEST) {
+        long latencyNanos =
+            Math.min(loop.getMonotonicNanos() - requestNanos, MAX_PEAK_LATENCY_NANOS);
+        peakLatencyNanos = Math.max(latencyNanos, peakLatencyNanos * 3 / 4);
+        requestNanos = NO_REQUEST;
+      }
+      super.deliverFrame(content);
     }
 
     private void cancelTimer() {
@@ -181,7 +212,10 @@ public final class DatagramClient {
 
     void receiveResponse(DatagramHeader header, ByteBuf fragment) {
       if (header.isProbe()) {
-        state = state == State.PROBING ? State.ACTIVE : state;
+        if (state == State.PROBING) {
+          state = State.ACTIVE;
+          failureCount = Math.max(0, failureCount - 1);
+        }
         return;
       }
       ByteBuf message =

@@ -196,7 +196,8 @@ public final class DatagramServer {
       super(DatagramServer.this.allocator);
     }
 
-    void receiveRequest(long sequence, long peerReceivedCount, ByteBuf content, InetSocketAddress sender) {
+    void receiveRequest(
+        long sequence, long peerReceivedCount, ByteBuf content, InetSocketAddress sender) {
       if (isNextFrame(sequence)) {
         requestCount++;
         applyAcknowledgement(peerReceivedCount);

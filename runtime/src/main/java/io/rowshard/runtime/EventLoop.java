@@ -62,7 +62,10 @@ public interface EventLoop extends Executor {
     execute(task);
   }
 
-  /** As {@link #execute} for each of {@code tasks}, with one wake-up. Thread-safe. */
+  /**
+   * As {@link #execute} for each of {@code tasks}, with one wake-up. The caller must not change the
+   * list afterward. Thread-safe.
+   */
   default void executeAll(List<Runnable> tasks) {
     execute(() -> tasks.forEach(Runnable::run));
   }

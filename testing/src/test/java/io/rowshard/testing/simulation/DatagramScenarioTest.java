@@ -180,11 +180,63 @@ class DatagramScenarioTest {
 
   @Test
   void slowServerReceivesFewRequestsTwice() {
+    sendRequests(10, 100);
     responseDelay = Duration.ofMillis(300);
 
     sendRequests(1_000, 100);
 
     assertThat(listener.getDatagramCounts().repeatedRequestCount()).isBetween(1L, 10L);
+  }
+
+  @Test
+  void slowServerKeepsReceivingDatagrams() {
+    responseDelay = Duration.ofMillis(300);
+
+    sendRequests(100, 100);
+
+    assertThat(listener.getDatagramCounts().requestCount()).isGreaterThan(90);
+  }
+
+  @Test
+  void datagramsResumeWithinAboutTheDurationOfAnOverload() {
+    sendRequests(10, 100);
+    responseDelay = Duration.ofSeconds(1);
+    for (int i = 0; i < 15; i++) {
+      client.connection.sendDeferrable(client.createFrame(100));
+      simulation.runFor(Duration.ofMillis(1_200));
+    }
+    responseDelay = Duration.ofMillis(1);
+    simulation.runFor(Duration.ofSeconds(16));
+    long startCount = listener.getDatagramCounts().requestCount();
+
+    sendRequests(5, 100);
+
+    assertThat(listener.getDatagramCounts().requestCount() - startCount).isEqualTo(4);
+  }
+
+  @Test
+  void timeoutReturnsToItsMinimumOnceTheServerIsFast() {
+    responseDelay = Duration.ofMillis(300);
+    sendRequests(10, 100);
+    responseDelay = Duration.ofMillis(1);
+    sendRequests(6, 100);
+    network.enableDatagrams(DatagramFaults.BLOCKED);
+
+    assertRoundTripWithin(Duration.ofNanos(DatagramClient.RESPONSE_TIMEOUT_NANOS).plusMillis(55));
+    assertThat(listener.getDatagramCounts().lostRequestCount()).isOne();
+  }
+
+  @Test
+  void lostDatagramDoesNotLengthenTheNextTimeout() {
+    for (int i = 0; i < 3; i++) {
+      network.enableDatagrams(DatagramFaults.NONE);
+      simulation.runFor(Duration.ofMinutes(5));
+      sendRequests(3, 100);
+      network.enableDatagrams(DatagramFaults.BLOCKED);
+      assertRoundTripWithin(Duration.ofNanos(DatagramClient.RESPONSE_TIMEOUT_NANOS).plusMillis(55));
+    }
+
+    assertThat(listener.getDatagramCounts().lostRequestCount()).isEqualTo(3);
   }
 
   @Test
