@@ -6,6 +6,9 @@ import static io.rowshard.protocol.Limits.SHARD_COUNT;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.ozone.erasurecode.rawcoder.util.GF256;
@@ -13,13 +16,17 @@ import org.apache.ozone.erasurecode.rawcoder.util.RSUtil;
 
 /**
  * The systematic Cauchy Reed-Solomon code of Hadoop and ISA-L, with 6 data and 3 parity shards.
- * Ozone's coder classes need all of Hadoop, so this uses only their arithmetic. Thread-safe.
+ * Ozone's coder classes need all of Hadoop, so this uses only their matrix arithmetic. The bytes
+ * are multiplied eight to a word, in loops that the compiler vectorizes. Thread-safe.
  */
 public final class ReedSolomon {
   /** The slices of all shards fit in a core's cache together. */
-  private static final int SLICE_BYTES = 16 << 10;
+  private static final int SLICE_BYTES = 4 << 10;
 
-  private static final int TABLE_BYTES_PER_COEFFICIENT = 32;
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
+  /** The field's polynomial without its term of degree 8, in each byte. */
+  private static final long REDUCTIONS = 0x1d1d_1d1d_1d1d_1d1dL;
 
   /** Row {@code i} holds the coefficients of the data shards in shard {@code i}. */
   private static final byte[] GENERATOR = new byte[SHARD_COUNT * DATA_SHARD_COUNT];
@@ -46,19 +53,24 @@ public final class ReedSolomon {
         "expected %s sources of equal length, but got %s",
         DATA_SHARD_COUNT,
         sources);
-    byte[] tables = createTables(computeCoefficients(sourceIndexes, targetIndexes));
+    byte[] coefficients = computeCoefficients(sourceIndexes, targetIndexes);
     List<ByteBuf> targets = targetIndexes.stream().map(each -> allocator.ioBuffer(length)).toList();
-    byte[][] inputs = new byte[sources.size()][Math.min(length, SLICE_BYTES)];
-    byte[][] outputs = new byte[targets.size()][Math.min(length, SLICE_BYTES)];
+    int wordCount = (Math.min(length, SLICE_BYTES) + Long.BYTES - 1) / Long.BYTES;
+    byte[] slice = new byte[wordCount * Long.BYTES];
+    LongBuffer sliceWords = ByteBuffer.wrap(slice).order(ByteOrder.nativeOrder()).asLongBuffer();
+    long[][] inputs = new long[sources.size()][wordCount];
+    long[] output = new long[wordCount];
     for (int offset = 0; offset < length; offset += SLICE_BYTES) {
       int sliceBytes = Math.min(SLICE_BYTES, length - offset);
       for (int index = 0; index < inputs.length; index++) {
         ByteBuf source = sources.get(index);
-        source.getBytes(source.readerIndex() + offset, inputs[index], 0, sliceBytes);
+        source.getBytes(source.readerIndex() + offset, slice, 0, sliceBytes);
+        sliceWords.get(0, inputs[index]);
       }
-      multiply(tables, inputs, outputs, sliceBytes);
-      for (int index = 0; index < outputs.length; index++) {
-        targets.get(index).writeBytes(outputs[index], 0, sliceBytes);
+      for (int index = 0; index < targets.size(); index++) {
+        combineInputs(coefficients, index * DATA_SHARD_COUNT, inputs, output);
+        sliceWords.put(0, output);
+        targets.get(index).writeBytes(slice, 0, sliceBytes);
       }
     }
     return targets;
@@ -91,18 +103,37 @@ public final class ReedSolomon {
     return rows;
   }
 
-  private static byte[] createTables(byte[] coefficients) {
-    byte[] tables = new byte[coefficients.length * TABLE_BYTES_PER_COEFFICIENT];
-    RSUtil.initTables(
-        DATA_SHARD_COUNT, coefficients.length / DATA_SHARD_COUNT, coefficients, 0, tables);
-    return tables;
+  /**
+   * Sets {@code output} to the sum of the inputs times the coefficients from {@code rowOffset} on,
+   * by Horner's rule over the coefficients' bits.
+   */
+  private static void combineInputs(
+      byte[] coefficients, int rowOffset, long[][] inputs, long[] output) {
+    Arrays.fill(output, 0);
+    for (int bit = Byte.SIZE - 1; bit >= 0; bit--) {
+      for (int index = 0; index < inputs.length; index++) {
+        if (((coefficients[rowOffset + index] >> bit) & 1) != 0) {
+          addWords(inputs[index], output);
+        }
+      }
+      if (bit > 0) {
+        doubleWords(output);
+      }
+    }
   }
 
-  private static void multiply(byte[] tables, byte[][] inputs, byte[][] outputs, int length) {
-    for (byte[] output : outputs) {
-      Arrays.fill(output, (byte) 0); // The library adds to its outputs.
+  private static void addWords(long[] source, long[] target) {
+    for (int index = 0; index < target.length; index++) {
+      target[index] ^= source[index];
     }
-    RSUtil.encodeData(
-        tables, length, inputs, new int[inputs.length], outputs, new int[outputs.length]);
+  }
+
+  /** Multiplies each byte by 2 in the field. */
+  private static void doubleWords(long[] words) {
+    for (int index = 0; index < words.length; index++) {
+      long highBits = words[index] & HIGH_BITS;
+      long overflowMasks = (highBits << 1) - (highBits >>> 7);
+      words[index] = ((words[index] ^ highBits) << 1) ^ (overflowMasks & REDUCTIONS);
+    }
   }
 }
