@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultimap;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
+import io.rowshard.storage.run.RunCache;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -48,6 +49,7 @@ final class CompactionScheduler {
 
   private final StorageConfig config;
   private final EventLoop loop;
+  private final RunCache cache;
   private final SlicedExecutor maintenance;
   private final List<CompactionJobSource> ranges = new ArrayList<>();
 
@@ -64,7 +66,8 @@ final class CompactionScheduler {
   private EventLoop.@Nullable Timer timer;
   private int runBudget = Integer.MAX_VALUE;
 
-  CompactionScheduler(StorageConfig config, EventLoop loop) {
+  CompactionScheduler(StorageConfig config, EventLoop loop, RunCache cache) {
+    this.cache = cache;
     this.config = config;
     this.loop = loop;
     maintenance = new SlicedExecutor(loop);
@@ -120,6 +123,7 @@ final class CompactionScheduler {
     maintenance.execute(
         () -> {
           timer = null;
+          cache.startSweepIfDue(loop);
           startDueJobs();
           scheduleMaintenance();
         });

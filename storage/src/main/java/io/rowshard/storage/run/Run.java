@@ -184,7 +184,7 @@ public final class Run {
   }
 
   @Nullable HeapVersion peekCached(EntryKey key, long offset) {
-    return cache.entries.getIfPresent(new RunCache.EntryId(runId, key, offset));
+    return cache.entries.peekVersion(new RunCache.EntryId(runId, key, offset));
   }
 
   /** See {@link RunCache#putEntry}. Thread-safe. */
@@ -194,10 +194,7 @@ public final class Run {
 
   /** Returns whether the cache holds this run's entry for {@code key}. Thread-safe. */
   public boolean isCached(EntryKey key) {
-    return cache
-        .entries
-        .asMap()
-        .containsKey(new RunCache.EntryId(runId, key, RunCache.WHOLE_VERSION));
+    return cache.entries.containsVersion(new RunCache.EntryId(runId, key, RunCache.WHOLE_VERSION));
   }
 
   /**
@@ -317,7 +314,7 @@ public final class Run {
       }
     }
     if (cache.isCacheable(version.length)) {
-      cache.entries.put(
+      cache.entries.putVersion(
           new RunCache.EntryId(runId, key, RunCache.WHOLE_VERSION),
           new HeapVersion(Slice.of(version)));
     }
@@ -423,5 +420,6 @@ public final class Run {
   /** Frees the run's share of the cache. Reads in progress are unaffected. */
   public void evictPartitions() {
     reader.evictIndexes();
+    cache.entries.retireRun(runId);
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.Weigher;
 import io.rowshard.protocol.proto.RunSample;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.HeapVersion;
 import io.rowshard.storage.entry.Slice;
@@ -49,11 +50,7 @@ public final class RunCache {
   /** Has only the memory that {@link #indexes} do not need. */
   final ScanCache scans;
 
-  /**
-   * A key's version in one run; {@link HeapVersion#NONE} records a false positive of the Bloom
-   * filter.
-   */
-  final Cache<EntryId, HeapVersion> entries;
+  final EntryCache entries;
 
   private final long maxValueBytes;
   private final AtomicLong lastRunId = new AtomicLong();
@@ -62,14 +59,11 @@ public final class RunCache {
     indexes = new IndexCache(capacityBytes / 2);
     scans = new ScanCache(indexes::getFreeBytes);
     blocks = createCache(capacityBytes / 8, (id, block) -> block.length);
-    entries =
-        createCache(
-            capacityBytes / 8 * 3,
-            (id, version) -> id.key.getBytes().getLength() + version.getMemoryBytes());
+    entries = new EntryCache(capacityBytes / 8 * 3);
     maxValueBytes = capacityBytes / 64;
   }
 
-  private static <K, V> Cache<K, V> createCache(long capacityBytes, Weigher<K, V> weigher) {
+  static <K, V> Cache<K, V> createCache(long capacityBytes, Weigher<K, V> weigher) {
     return CacheBuilder.newBuilder()
         .concurrencyLevel(1)
         .maximumWeight(capacityBytes)
@@ -107,8 +101,15 @@ public final class RunCache {
     }
     HeapVersion copy =
         bytes.isEmpty() ? HeapVersion.NONE : new HeapVersion(Slice.of(bytes.toByteArray()));
-    entries.put(id, copy);
+    entries.putVersion(id, copy);
     return copy;
+  }
+
+  /** Removes the entries of replaced runs on a background thread, if that is due. */
+  public void startSweepIfDue(EventLoop loop) {
+    if (entries.tryClaimSweep()) {
+      loop.observe(loop.submit(EventLoop.Pool.COMPACTION, entries::sweepEntries), unused -> {});
+    }
   }
 
   /** Returns whether a block or version is small enough not to evict much else. */
