@@ -97,6 +97,40 @@ against 15,656 predicted, with no wrong answer. The machine's load varied, so th
 
 The compilers had fallen to 0.2 µs, as the model assumes.
 
+## Copies in replaced runs
+
+The suspicion about the cache was right, but the cause was not the size of the live append rows. The cache is keyed by run and row, so each flush and each merge adds its own copy of a row.
+A copy in a replaced run was more recent than a cold counter, and stayed while the counter was evicted. A sweep on a merge thread now removes those copies, whenever a sixteenth of the cache is new.
+
+These are two consecutive runs of three servers with flushes of production size and 160 s to live, on a machine with a load average of 80 to 100. The counts do not depend on that load, but the times do.
+
+| Figure, at seconds 300; 650; 990 | `2ca916dc` | With the sweep |
+|---|---|---|
+| Loads a second, of 1,000 increments and appends | 59; 86; 93 | 13; 14; @1 |
+| Reads of runs a second | 449; 624; 709 | 320; 341; @2 |
+| Threads that read and decode for them, µs per row | 4.0; 4.9; 5.6 | 2.2; 2.2; @3 |
+
+The remaining loads are probably false positives of Bloom filters: a run with 45 s to live, whose cache never fills, has ten a second. That shape therefore gains nothing.
+
+| Not built | Why not |
+|---|---|
+| A merge removes each input entry as it copies it | Until the merge is installed, an increment would have to read the run. |
+| A merge lists the entries that it copied, and removes them at its end | The list is not bounded by the cache, and expired runs and closed ranges would need another path. |
+| An own LRU list with a chain for each run | It needs no sweep, but the event loop would share its lock with merge threads. A read of Guava's cache takes none. |
+
+## Erasure coding
+
+No benchmark on three servers codes a run, and the model has no term for it, although every row of a larger cluster is coded. Ozone's encoder looks each byte up in a table, once for each parity shard.
+The figures are MB of data shards per CPU second, on the same busy machine.
+
+| Encoder | Arithmetic alone | `computeShards`, three parity shards | One lost shard |
+|---|---|---|---|
+| Ozone's | 290-580 | 380-450 | 1,120-1,260 |
+| One table of integers for all three parity bytes | 910-1,360 | | |
+| **Horner's rule on words, which C2 vectorizes** | 2,130-4,410 | 1,800-2,430 | 4,890-6,110 |
+
+That is 0.8 against 0.15 µs for a row of 318 bytes. With C1 alone, the new loops are still twice as fast. A test compares them with the library's for each choice of six shards.
+
 ## What stands in the way
 
 A new cluster's row costs 55 µs, and the target for day 30 is 55.6 in all. Its files, merges, reads and scrubbing add 15 to a base of 50.

@@ -10,7 +10,7 @@ as much as the CPU. The target was 0.55 KB, surviving two machines or one rack.
 | Code | Space | Verdict |
 |---|---|---|
 | XOR parities | About 1.75 to survive two machines | Encodes at 0.03 µs per KiB, but misses the target |
-| Reed-Solomon 6+3 | 1.5 | Chosen: three racks can each lose their three shards. Ozone's arithmetic encodes at 3.2 µs per KiB, or 1 µs per row. |
+| Reed-Solomon 6+3 | 1.5 | Chosen: three racks can each lose their three shards. Ozone's arithmetic encodes at 3.2 µs per KiB, or 1 µs per row; [our own loops](background-cpu.md#erasure-coding) later took a fifth of that. |
 
 - **A shard is an ordinary run replica with its own ID.** Uploads, checksums, scrubbing and the proof that a file is garbage apply unchanged. With one ID for
   all shards, a replaced shard on a returning server would stay for as long as its file.
