@@ -7,7 +7,6 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultimap;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
-import io.rowshard.storage.run.RunCache;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -49,7 +48,6 @@ final class CompactionScheduler {
 
   private final StorageConfig config;
   private final EventLoop loop;
-  private final RunCache cache;
   private final SlicedExecutor maintenance;
   private final List<CompactionJobSource> ranges = new ArrayList<>();
 
@@ -66,8 +64,7 @@ final class CompactionScheduler {
   private EventLoop.@Nullable Timer timer;
   private int runBudget = Integer.MAX_VALUE;
 
-  CompactionScheduler(StorageConfig config, EventLoop loop, RunCache cache) {
-    this.cache = cache;
+  CompactionScheduler(StorageConfig config, EventLoop loop) {
     this.config = config;
     this.loop = loop;
     maintenance = new SlicedExecutor(loop);
@@ -123,7 +120,6 @@ final class CompactionScheduler {
     maintenance.execute(
         () -> {
           timer = null;
-          cache.startSweepIfDue(loop);
           startDueJobs();
           scheduleMaintenance();
         });

@@ -231,7 +231,7 @@ final class RangeState {
     addedRuns.addAll(outputs);
     for (Run input : inputs) {
       inheritedBytes.remove(input);
-      input.evictPartitions();
+      input.evictFromCache();
       if (addedRuns.remove(input)) {
         discardedFiles.add(input.getInfo().getFile());
       }

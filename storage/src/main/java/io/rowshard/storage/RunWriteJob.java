@@ -514,8 +514,8 @@ final class RunWriteJob {
     }
     hasFailed = true;
     finishedWriters.forEach(RunFiles.Writer::close);
-    outputs.forEach(Run::evictPartitions);
-    hashedKeyRuns.forEach(Run::evictPartitions);
+    outputs.forEach(Run::evictFromCache);
+    hashedKeyRuns.forEach(Run::evictFromCache);
     onFailure.accept(failure);
   }
 }

@@ -199,7 +199,7 @@ final class SnapshotRepairer implements CompactionJobSource {
 
   private void closeRuns(RangeState state) {
     state.tasks.close();
-    state.getRuns().forEach(Run::evictPartitions);
+    state.getRuns().forEach(Run::evictFromCache);
     requireNonNull(compactor).close();
     compactor = null;
     if (!isClosed) {

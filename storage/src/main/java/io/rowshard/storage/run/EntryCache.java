@@ -1,36 +1,52 @@
 package io.rowshard.storage.run;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.RemovalNotification;
+import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.entry.HeapVersion;
 import io.rowshard.storage.run.RunCache.EntryId;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cached versions of keys, by run. Each flush and merge caches its own copy of a counter or an
- * append row. The copies in replaced runs are more recent than a rarely used counter, and would
- * evict it, so sweeps remove them. Thread-safe.
+ * append row. The copies in a replaced run are more recent than a rarely used counter, and would
+ * evict it, so they are removed with their run. Thread-safe.
  */
 final class EntryCache {
-  /** A sweep visits every entry, so it waits until one part in this many of the cache is new. */
-  private static final int SWEEP_DIVISOR = 16;
+  /** The heap of one element of {@link #idsByRun}. */
+  private static final int ID_OVERHEAD_BYTES = 40;
 
   private final Cache<EntryId, HeapVersion> versions;
-  private final long sweepIntervalBytes;
-  private final Set<Long> retiredRunIds = ConcurrentHashMap.newKeySet();
 
-  /** What was added to {@link #versions} and {@link #retiredRunIds} since the last sweep. */
-  private final AtomicLong addedBytes = new AtomicLong();
+  /**
+   * Each set is accessed only by the map's atomic updates, or after its removal. If an eviction
+   * races with a put of the same ID, that entry may be unlisted, and is then evicted by recency.
+   */
+  private final ConcurrentMap<Long, Set<EntryId>> idsByRun = new ConcurrentHashMap<>();
 
   EntryCache(long capacityBytes) {
-    versions = RunCache.createCache(capacityBytes, EntryCache::getPayloadBytes);
-    sweepIntervalBytes = capacityBytes / SWEEP_DIVISOR;
+    versions =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(capacityBytes)
+            .weigher(EntryCache::getMemoryBytes)
+            .removalListener(this::unlistEvictedId)
+            .build();
   }
 
-  private static int getPayloadBytes(EntryId id, HeapVersion version) {
-    return id.key().getBytes().getLength() + version.getMemoryBytes();
+  private static int getMemoryBytes(EntryId id, HeapVersion version) {
+    return RunCache.NODE_OVERHEAD_BYTES
+        + ID_OVERHEAD_BYTES
+        + id.key().getBytes().getLength()
+        + version.getMemoryBytes();
   }
 
   /** Returns {@link HeapVersion#NONE} for a recorded false positive of the run's Bloom filter. */
@@ -44,29 +60,33 @@ final class EntryCache {
   }
 
   void putVersion(EntryId id, HeapVersion version) {
+    idsByRun.compute(
+        id.runId(),
+        (runId, ids) -> {
+          Set<EntryId> updatedIds = ids == null ? new HashSet<>() : ids;
+          updatedIds.add(id);
+          return updatedIds;
+        });
     versions.put(id, version);
-    addedBytes.addAndGet(RunCache.NODE_OVERHEAD_BYTES + getPayloadBytes(id, version));
   }
 
-  /** Lets the next sweep remove the entries of {@code runId}. */
-  void retireRun(long runId) {
-    retiredRunIds.add(runId);
-    addedBytes.addAndGet(RunCache.NODE_OVERHEAD_BYTES);
-  }
-
-  /** Returns whether a sweep is due. If so, the caller must run {@link #sweepEntries}. */
-  boolean tryClaimSweep() {
-    if (retiredRunIds.isEmpty() || addedBytes.get() < sweepIntervalBytes) {
-      return false;
+  private void unlistEvictedId(RemovalNotification<EntryId, HeapVersion> removal) {
+    if (removal.wasEvicted()) {
+      EntryId id = requireNonNull(removal.getKey());
+      idsByRun.computeIfPresent(
+          id.runId(), (runId, ids) -> ids.remove(id) && ids.isEmpty() ? null : ids);
     }
-    addedBytes.set(0);
-    return true;
   }
 
-  /** Removes the entries of the retired runs, and returns whether there was one. */
-  boolean sweepEntries() {
-    Set<Long> runIds = Set.copyOf(retiredRunIds);
-    retiredRunIds.removeAll(runIds);
-    return versions.asMap().keySet().removeIf(id -> runIds.contains(id.runId()));
+  /** Removes the entries of {@code runId} on a background thread, because there may be millions. */
+  void evictRun(long runId, EventLoop loop) {
+    Set<EntryId> ids = idsByRun.remove(runId);
+    if (ids != null) {
+      loop.observe(
+          loop.submit(
+              EventLoop.Pool.COMPACTION,
+              Executors.callable(() -> versions.invalidateAll(ids), ids)),
+          unused -> {});
+    }
   }
 }

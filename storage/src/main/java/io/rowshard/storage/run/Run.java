@@ -418,8 +418,8 @@ public final class Run {
   }
 
   /** Frees the run's share of the cache. Reads in progress are unaffected. */
-  public void evictPartitions() {
+  public void evictFromCache() {
     reader.evictIndexes();
-    cache.entries.retireRun(runId);
+    cache.entries.evictRun(runId, reader.getContext().loop());
   }
 }

@@ -2,9 +2,7 @@ package io.rowshard.storage.run;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Weigher;
 import io.rowshard.protocol.proto.RunSample;
-import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.HeapVersion;
 import io.rowshard.storage.entry.Slice;
@@ -58,17 +56,14 @@ public final class RunCache {
   public RunCache(long capacityBytes) {
     indexes = new IndexCache(capacityBytes / 2);
     scans = new ScanCache(indexes::getFreeBytes);
-    blocks = createCache(capacityBytes / 8, (id, block) -> block.length);
+    blocks =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(capacityBytes / 8)
+            .<SectionId, byte[]>weigher((id, block) -> NODE_OVERHEAD_BYTES + block.length)
+            .build();
     entries = new EntryCache(capacityBytes / 8 * 3);
     maxValueBytes = capacityBytes / 64;
-  }
-
-  static <K, V> Cache<K, V> createCache(long capacityBytes, Weigher<K, V> weigher) {
-    return CacheBuilder.newBuilder()
-        .concurrencyLevel(1)
-        .maximumWeight(capacityBytes)
-        .<K, V>weigher((key, value) -> NODE_OVERHEAD_BYTES + weigher.weigh(key, value))
-        .build();
   }
 
   /** Returns a run's identity in this cache. Its file ID is unknown while it is being written. */
@@ -103,13 +98,6 @@ public final class RunCache {
         bytes.isEmpty() ? HeapVersion.NONE : new HeapVersion(Slice.of(bytes.toByteArray()));
     entries.putVersion(id, copy);
     return copy;
-  }
-
-  /** Removes the entries of replaced runs on a background thread, if that is due. */
-  public void startSweepIfDue(EventLoop loop) {
-    if (entries.tryClaimSweep()) {
-      loop.observe(loop.submit(EventLoop.Pool.COMPACTION, entries::sweepEntries), unused -> {});
-    }
   }
 
   /** Returns whether a block or version is small enough not to evict much else. */
