@@ -12,7 +12,6 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,8 +84,11 @@ final class EntryCache {
       loop.observe(
           loop.submit(
               EventLoop.Pool.COMPACTION,
-              Executors.callable(() -> versions.invalidateAll(ids), ids)),
-          unused -> {});
+              () -> {
+                versions.invalidateAll(ids);
+                return ids.size();
+              }),
+          evictedCount -> {});
     }
   }
 }
