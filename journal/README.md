@@ -85,6 +85,7 @@ Add each new design entry or measurement to the index below.
 ### Failover
 
 - [Recovery on a saturated server](design/failover/busy-recovery.md)
+- [Where a rack's loss spent 12 s on 300 servers](design/failover/failover-at-300.md)
 - [Why a failover slowed every range](design/failover/failover-latency.md)
 - [When a server loses its ranges](design/failover/failure-detection.md)
 - [After a power loss, recovery waits for a holder that does not return](design/failover/limit-recovery-needs-all-holders.md)

@@ -115,4 +115,4 @@ about 80 ms of a server's loop in its first failover go to loading classes and l
 1. **Survivors have no spare CPU.** On 30 machines the stall outlasted the last open by 5 s. The loop waited for a core longer than it ran, the hosts withheld half a core, and the TCP relay's CPU rose fourfold.
 2. **A restart saves its backlog at about twice the normal rate.** After an outage of 18 s, the rate needed 6 s more to reach the normal one, so 81,210 writes exceeded their 30 s. In the next run 600,762 did, most of them on servers with 350 to 430 ranges: a staggered power cut leaves the ranges of the first rack where they have opened, and others with 130 or fewer. Such a server's log also exceeds its replay pool of 96 MiB, so its last range opened after up to 17 s. Evening out the ranges when all servers register was not built.
 3. **Nothing paces pages at the receiver,** so both tests of `SaturationScenarioTest` still fail. There a byte costs the receiver 4 to 6 µs. A window would conflict with the single scan for all readers, unless holders keep their pages.
-4. **`ColdCounterScenarioTest` still fails.** Its cause is the client's admission, and not a recovery.
+4. **`ColdCounterScenarioTest` still fails.** Its cause is [the client's admission](failover-at-300.md#what-stands-in-the-way), and not a recovery.
