@@ -52,6 +52,7 @@ The tests are in `SlowServerTest`, which runs the real coordinator with model se
 | That also applies at full speed to a recovering server, and survivors may lose a tenth of their capacity instead of a fifteenth. | A survivor with 43 to 60% withheld kept 343 ranges for 15 s, because an earlier eviction had used the budget. | It keeps at most 100 of 158 after 5 s. |
 | Shed ranges go to the least utilized servers, instead of those with the fewest ranges. | Found by reading the code | At least half went to other starved servers, and now under half do. |
 | Balancing pauses for 10 s after a large recovery. | A cold server grew from 153 to 280 ranges meanwhile, with three times the others' latency. | Not measured alone on machines |
+| The slower half of the servers receives no move while its delay is above 100 ms. | After a restart, a server that was 2.6 s behind looked idle, grew from 209 to 289 ranges, and failed 1,915 of 2,060 writes. | No move in the model |
 
 ### When to shed
 

@@ -164,6 +164,22 @@ class SlowServerTest {
     assertThat(cluster.getCount("evictions")).isEqualTo(11);
   }
 
+  /** As after a restart: all are slow, and the slowest saves so few rows that it looks idle. */
+  @Test
+  void serverThatIsBehindReceivesNoRanges() {
+    ControlPlane cluster = new ControlPlane(10, 1000);
+    IntBinaryOperator delays = (index, rangeCount) -> index == 0 ? 1900 : 1000;
+    runWithDelays(cluster, 3, delays);
+    for (ModelServer server : cluster.servers) {
+      int rowsPerSecond = server == cluster.servers.get(0) ? 5 : ROWS_PER_RANGE;
+      server.loadModel = range -> RangeLoad.newBuilder().setRowsPerSecond(rowsPerSecond);
+    }
+
+    runWithDelays(cluster, 30, delays);
+
+    assertThat(cluster.getCount("moves")).isZero();
+  }
+
   @Test
   void balancingWaitsUntilTheSurvivorsOfARackHaveCaughtUp() {
     ControlPlane cluster =

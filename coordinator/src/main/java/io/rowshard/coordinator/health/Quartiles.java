@@ -15,7 +15,7 @@ public final class Quartiles {
   }
 
   /** Returns the median, or 0 without values. */
-  static double computeMedian(DoubleStream values) {
+  public static double computeMedian(DoubleStream values) {
     return computeQuartile(values, 2);
   }
 

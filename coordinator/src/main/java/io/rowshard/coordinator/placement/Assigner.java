@@ -48,6 +48,9 @@ public final class Assigner {
   /** Differences below this delay reflect the commit delays that clients permit, and not load. */
   private static final double NORMAL_DELAY_MILLIS = 30;
 
+  /** The lowest delay at which a server can count as slow. */
+  private static final double BACKLOG_DELAY_MILLIS = 100;
+
   /** Leaving servers out of a recovery may add this share of the mean load to each other one. */
   private static final double MAX_EXCESS_SHARE = 0.05;
 
@@ -252,6 +255,22 @@ public final class Assigner {
     double meanCount = healthy.stream().mapToInt(Server::getPlannedRangeCount).average().orElse(0);
     return (double) rangeCount / targets.size() - (double) rangeCount / healthy.size()
         <= MAX_EXCESS_SHARE * meanCount;
+  }
+
+  /**
+   * Returns the slower half of the servers, as far as their delay is long. Such a server saves
+   * fewer rows than it is sent, so its write load looks low.
+   */
+  List<Server> listBackloggedServers() {
+    List<Server> servers = listServers(Server::isResponsive);
+    double maxDelayMillis =
+        Math.max(
+            BACKLOG_DELAY_MILLIS,
+            Quartiles.computeMedian(
+                servers.stream().mapToDouble(server -> server.contact.getMeanDelayMillis())));
+    return servers.stream()
+        .filter(server -> server.contact.getMeanDelayMillis() > maxDelayMillis)
+        .toList();
   }
 
   /** The slowest recovery decides the stall, and one server's ranges do not need all others. */

@@ -74,6 +74,7 @@ public final class Balancer {
     lastRoundNanos = nowNanos;
     nextRoundNanos = nowNanos + config.balanceIntervalNanos();
     metadata.getServers().forEach(Balancer::updateRangeCountLimit);
+    assigner.listBackloggedServers().forEach(server -> server.rangeCountLimit = 0);
     settledServers.clear();
     if (!config.applySettings(metadata.getSettings()).balancingEnabled()) {
       return;
