@@ -92,7 +92,7 @@ The model and its constants are unchanged. `01598700`, which also has datagrams,
 against 15,656 predicted, with no wrong answer. The machine's load varied, so the figure is weak, but the profile names two omissions:
 
 - Reads of runs took 9 µs per row, against 0.8. The model has no scans, each of which reads a block of every run whose keys overlap. About 30 increments or appends a second also waited for a read.
-  We suspect that the growing append rows, which each flush caches anew, evict the counters from the cache. That was not tested.
+  We suspect that the growing append rows, which each flush caches anew, evict the counters from the cache. [They did](#copies-in-replaced-runs).
 - Merge threads took 10.5 µs, against 6.2 after two minutes and 4.7 in the model. The model does not rewrite counter and append rows, and the benchmark's append rows grow without bound.
 
 The compilers had fallen to 0.2 µs, as the model assumes.
@@ -100,23 +100,29 @@ The compilers had fallen to 0.2 µs, as the model assumes.
 ## Copies in replaced runs
 
 The suspicion about the cache was right, but the cause was not the size of the live append rows. The cache is keyed by run and row, so each flush and each merge adds its own copy of a row.
-A copy in a replaced run was more recent than a cold counter, and stayed while the counter was evicted. A sweep on a merge thread now removes those copies, whenever a sixteenth of the cache is new.
+A copy in a replaced run was more recent than a cold counter, and stayed while the counter was evicted. The cache now lists each run's entries, and a merge thread removes them with their run.
 
-These are two consecutive runs of three servers with flushes of production size and 160 s to live, on a machine with a load average of 80 to 100. The counts do not depend on that load, but the times do.
+These are three consecutive runs of three servers with flushes of production size and 160 s to live, on a machine with a load average of 80 to 100. Each cell has seconds 300, 650 and 990.
+The counts do not depend on that load. The times do, so the last line is a control.
 
-| Figure, at seconds 300; 650; 990 | `2ca916dc` | With the sweep |
-|---|---|---|
-| Loads a second, of 1,000 increments and appends | 59; 86; 93 | 13; 14; @1 |
-| Reads of runs a second | 449; 624; 709 | 320; 341; @2 |
-| Threads that read and decode for them, µs per row | 4.0; 4.9; 5.6 | 2.2; 2.2; @3 |
+| Figure | `2ca916dc` | A sweep (`d33a26cd`) | Lists by run (`01bfb7d0`) |
+|---|---|---|---|
+| Loads a second, for 1,000 increments and appends | 59; 86; 93 | 13; 14; 34 | 15; 14; 37 |
+| Reads of runs a second | 449; 624; 709 | 320; 341; 382 | 326; 319; 375 |
+| Gets, scans, loads, their I/O and the cache, µs per row | 7.4; 8.5; 10.1 | 5.6; 7.3; 8.2 | **5.5; 5.4; 6.0** |
+| Of that, the cache's upkeep | Not separated | 0.8; 2.4; 2.5 | 0.6; 0.8; 0.7 |
+| Sending replies, µs per row | 4.0; 3.5; 3.8 | 3.8; 4.0; 3.9 | 4.0; 3.7; 3.9 |
 
-The remaining loads are probably false positives of Bloom filters: a run with 45 s to live, whose cache never fills, has ten a second. That shape therefore gains nothing.
+**The first design was a sweep** of the whole cache, whenever a sixteenth of it was new. We expected it to be rare, but a few large append rows make that much in two seconds. It then visited 100,000 counters
+to find them, which cost half of the gain. The lists cost 40 bytes for each entry, so the cache holds about an eighth fewer counters.
+
+A run with 45 s to live has ten loads a second, probably for false positives of Bloom filters. Its cache does not fill, so that shape gains nothing.
+The rise at second 990 is probably the shape's own: each server has one range of 100,000 counters, and its merge needs two copies of them, which exceed the cache.
 
 | Not built | Why not |
 |---|---|
 | A merge removes each input entry as it copies it | Until the merge is installed, an increment would have to read the run. |
-| A merge lists the entries that it copied, and removes them at its end | The list is not bounded by the cache, and expired runs and closed ranges would need another path. |
-| An own LRU list with a chain for each run | It needs no sweep, but the event loop would share its lock with merge threads. A read of Guava's cache takes none. |
+| An own LRU list with a chain for each run | It needs no background task, but the event loop's reads would share its lock with merge threads. |
 
 ## Erasure coding
 
