@@ -12,10 +12,10 @@ import java.util.TreeSet;
 
 /**
  * A model of the disks that take part in moves. A disk's <i>fill</i> is the share of its capacity
- * that referenced files take, and its capacity is their size plus the free space. Disks of equal
- * fill thus become full together, whatever their sizes and whatever else they hold.
+ * that runs and logs take, and its capacity is their size plus the free space. Disks of equal fill
+ * thus become full together, whatever their sizes and whatever else they hold.
  *
- * <p>The stored bytes come from the metadata, so garbage and unfinished files affect no fill. Every
+ * <p>The runs' bytes come from the metadata, so garbage and unfinished files affect no fill. Every
  * worthwhile move lowers the sum of {@code storedBytes² / capacityBytes}, so constant data causes
  * no cycle of moves.
  */

@@ -214,16 +214,23 @@ public final class FileMover {
 
   /** Models the disks as they will be once the started moves have settled. */
   private DiskUse modelDisks() {
+    List<Server> servers =
+        metadata.getServers().stream()
+            .filter(each -> isActive(each) && each.contact.getHeartbeat().getDiskTotalBytes() > 0)
+            .toList();
+    // Logs that outweigh the runs would drive every run off the disks with the larger logs.
+    boolean countsLogs =
+        servers.stream().mapToLong(FileMover::getUnmovableBytes).sum()
+            <= servers.stream().mapToLong(server -> files.getStoredBytes(server.id)).sum();
     List<DiskUse.Disk> disks = new ArrayList<>();
-    for (Server server : metadata.getServers()) {
-      if (isActive(server) && server.contact.getHeartbeat().getDiskTotalBytes() > 0) {
-        disks.add(
-            new DiskUse.Disk(
-                server.id,
-                files.getStoredBytes(server.id),
-                sampleCapacityBytes(server),
-                canReceive(server)));
-      }
+    for (Server server : servers) {
+      long omittedBytes = countsLogs ? 0 : getUnmovableBytes(server);
+      disks.add(
+          new DiskUse.Disk(
+              server.id,
+              getStoredBytes(server) - omittedBytes,
+              sampleCapacityBytes(server) - omittedBytes,
+              canReceive(server)));
     }
     DiskUse model = new DiskUse(disks, config.minDiskImbalance());
     for (StartedMove started : startedMoves) {
@@ -244,8 +251,16 @@ public final class FileMover {
     EvictingQueue<Long> samples =
         capacitySamples.computeIfAbsent(
             server, unused -> EvictingQueue.create(CAPACITY_SAMPLE_COUNT));
-    samples.add(files.getStoredBytes(server.id) + server.contact.getHeartbeat().getDiskFreeBytes());
+    samples.add(getStoredBytes(server) + server.contact.getHeartbeat().getDiskFreeBytes());
     return Collections.max(samples);
+  }
+
+  private long getStoredBytes(Server server) {
+    return files.getStoredBytes(server.id) + getUnmovableBytes(server);
+  }
+
+  private static long getUnmovableBytes(Server server) {
+    return server.contact.getHeartbeat().getUnmovableBytes();
   }
 
   private static boolean isActive(Server server) {

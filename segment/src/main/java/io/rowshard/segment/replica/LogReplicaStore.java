@@ -62,6 +62,8 @@ public final class LogReplicaStore implements Scrubber.Store {
     }
   }
 
+  private record FreeFile(ReplicaName name, long sizeBytes) {}
+
   private final SegmentContext context;
   private final LocalDisk disk;
   private final DamagedReplicas damage;
@@ -76,7 +78,7 @@ public final class LogReplicaStore implements Scrubber.Store {
   /** The replicas whose blocks may be reused. The others may hold data that has been purged. */
   private final LongSet recyclableFileIds = new LongOpenHashSet();
 
-  private final ArrayDeque<ReplicaName> freeFiles = new ArrayDeque<>();
+  private final ArrayDeque<FreeFile> freeFiles = new ArrayDeque<>();
   private boolean prewriting;
   private boolean isStopped;
 
@@ -101,7 +103,7 @@ public final class LogReplicaStore implements Scrubber.Store {
         replicas.put(name.fileId(), new Replica(name, null, finalRecords.get(name.fileId())));
         recyclableFileIds.add(name.fileId());
       } else if (name.kind() == Kind.FREE) {
-        freeFiles.add(name);
+        freeFiles.add(new FreeFile(name, context.config().segmentBytes()));
       }
     }
   }
@@ -193,6 +195,17 @@ public final class LogReplicaStore implements Scrubber.Store {
     }
   }
 
+  /** Estimates the size of the replicas and the recycled files. */
+  public long estimateStoredBytes() {
+    return freeFiles.stream().mapToLong(FreeFile::sizeBytes).sum()
+        + replicas.values().stream().mapToLong(this::estimateFileBytes).sum();
+  }
+
+  private long estimateFileBytes(Replica replica) {
+    LogAppender appender = replica.appender;
+    return appender == null ? context.config().segmentBytes() : appender.getFileBytes();
+  }
+
   public CompletableFuture<Empty> create(long fileId) throws IOException {
     if (replicas.containsKey(fileId) || !pendingFileIds.add(fileId)) {
       throw new RpcException(
@@ -200,7 +213,7 @@ public final class LogReplicaStore implements Scrubber.Store {
     }
     ReplicaName name = new ReplicaName(fileId, context.loop().getRandom().nextLong(), Kind.LOG);
     recyclableFileIds.add(fileId);
-    ReplicaName freeFile = freeFiles.pollLast();
+    ReplicaName freeFile = freeFiles.isEmpty() ? null : freeFiles.removeLast().name();
     if (freeFile != null) {
       context.metrics().recycledFiles.increment();
     }
@@ -289,18 +302,18 @@ public final class LogReplicaStore implements Scrubber.Store {
     }
     LogAppender appender = replica.appender;
     if (appender == null) {
-      recycleFile(replica.name);
+      recycleFile(replica);
     } else if (appender.getFileBytes() > 2L * context.config().segmentBytes()) {
       appender.close(() -> deleteFile(replica.name));
     } else {
-      appender.close(() -> recycleFile(replica.name));
+      appender.close(() -> recycleFile(replica));
     }
   }
 
   /** Deletes the recycled files, and keeps the present replicas from being recycled. */
   public void stopRecycling() {
     recyclableFileIds.clear();
-    freeFiles.forEach(disk::deleteFile);
+    freeFiles.forEach(file -> disk.deleteFile(file.name()));
     freeFiles.clear();
   }
 
@@ -377,7 +390,8 @@ public final class LogReplicaStore implements Scrubber.Store {
             <= MAX_FREE_DISK_SHARE * disk.getStatus().totalBytes();
   }
 
-  private void recycleFile(ReplicaName name) {
+  private void recycleFile(Replica replica) {
+    ReplicaName name = replica.name;
     // A purge's listing of the directory could miss a file that is being renamed.
     if (!recyclableFileIds.contains(name.fileId()) || !canKeepFreeFile() || disk.isFull()) {
       deleteFile(name);
@@ -390,7 +404,7 @@ public final class LogReplicaStore implements Scrubber.Store {
             disk.submit(Pool.LOG, () -> disk.files.rename(name.toString(), freeFile.toString())),
             renamed -> {
               if (recyclableFileIds.remove(name.fileId()) && canKeepFreeFile()) {
-                freeFiles.addLast(freeFile);
+                freeFiles.addLast(new FreeFile(freeFile, estimateFileBytes(replica)));
               } else {
                 disk.deleteFile(freeFile);
               }

@@ -210,7 +210,7 @@ final class RunFilePool {
     }
   }
 
-  private long getIdleBytes() {
+  long getIdleBytes() {
     return BLOCK_BYTES * idleFiles.stream().mapToLong(RecycledFile::blockCount).sum();
   }
 }

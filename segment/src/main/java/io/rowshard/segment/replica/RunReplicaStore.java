@@ -225,6 +225,10 @@ public final class RunReplicaStore implements Scrubber.Store {
     }
   }
 
+  public long getRecycledBytes() {
+    return filePool.getIdleBytes();
+  }
+
   /** See {@link RunFilePool#stopRecycling}. */
   public void stopRecycling() {
     filePool.stopRecycling();

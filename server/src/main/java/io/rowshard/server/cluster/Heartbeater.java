@@ -122,6 +122,7 @@ public final class Heartbeater {
             .addAllLateServerIds(lateServerIds)
             .setDiskTotalBytes(disk.totalBytes())
             .setDiskFreeBytes(disk.freeBytes())
+            .setUnmovableBytes(segments.estimateUnmovableBytes())
             .setDiskFull(disk.full())
             .setReplicas(segments.getReplicaReport())
             .setRoundTripMillis(toMillis(maxRoundTripNanos))

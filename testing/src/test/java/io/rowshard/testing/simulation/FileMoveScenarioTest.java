@@ -96,6 +96,26 @@ class FileMoveScenarioTest {
   }
 
   @Test
+  void volumesBecomeEvenAlthoughTheOldOnesHaveLargerLogs() {
+    startCluster(FOUR_MACHINES);
+    cluster.getServers().forEach(server -> getDisk(server).setCapacityBytes(2 * DISK_BYTES));
+    saveRows(3 * VALUE_BYTES);
+
+    addServers(FOUR_MACHINES, 2 * DISK_BYTES);
+    simulation.runFor(MOVE_TIME);
+
+    List<Long> usedBytes =
+        cluster.getServers().stream().map(server -> getDisk(server).getUsedBytes()).toList();
+    long meanBytes = usedBytes.stream().mapToLong(bytes -> bytes).sum() / usedBytes.size();
+    assertThat(usedBytes)
+        .allSatisfy(bytes -> assertThat(bytes).isCloseTo(meanBytes, withinPercentage(10)));
+    long moveCount = countMoves();
+    simulation.runFor(MOVE_TIME);
+    assertThat(countMoves()).isEqualTo(moveCount);
+    assertRowsAreIntact(TABLE);
+  }
+
+  @Test
   void shardsFillLargerDisksInProportionAndKeepTheirRacks() {
     startCluster(THREE_RACKS);
     saveRows(6 * VALUE_BYTES); // Above a tenth of each disk, even after the moves.
