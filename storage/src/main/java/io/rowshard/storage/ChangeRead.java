@@ -10,6 +10,8 @@ import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
 import io.rowshard.storage.memtable.ChangeJournal;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 
 /**
@@ -87,15 +89,24 @@ public final class ChangeRead {
 
   /** Adds from {@code journal}. No other source may have a change between it and the position. */
   public void readJournal(ChangeJournal journal) {
+    // The changes are measured first, because growing the output costs as much as filling it.
+    IntList indexes = new IntArrayList();
+    int outputBytes = 0;
     int index = journal.findIndexAfter(position);
     for (; index < journal.getChangeCount() && !isDone(); index++) {
-      int offset = output.getLength();
+      int changeBytes = 0;
       if (advanceTo(journal.getPosition(index))
           && containsKey(journal.sliceRowKey(index, rowKey))) {
-        journal.appendChange(index, rowKey, includesKeys, output);
+        indexes.add(index);
+        changeBytes = journal.getChangeBytes(index, rowKey, includesKeys);
       }
-      remainingBytes -= Math.max(MIN_CHANGE_BYTES, output.getLength() - offset);
+      outputBytes += changeBytes;
+      remainingBytes -= Math.max(MIN_CHANGE_BYTES, changeBytes);
     }
+    output.truncate(output.extend(outputBytes));
+    indexes.forEach(
+        (int each) ->
+            journal.appendChange(each, journal.sliceRowKey(each, rowKey), includesKeys, output));
   }
 
   /** As {@link #readJournal}, for the whole of a decompressed block. */

@@ -2,6 +2,7 @@ package io.rowshard.storage.memtable;
 
 import io.rowshard.protocol.stream.ChangeFormat;
 import io.rowshard.storage.entry.ByteBuilder;
+import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.Slice;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -87,6 +88,19 @@ public final class ChangeJournal {
   /** Points {@code view} at the row key of a change. */
   public Slice sliceRowKey(int index, Slice view) {
     return EntryKey.sliceRowKey(keys.sliceKey(keyIds.getInt(index), view), view);
+  }
+
+  /** Returns the number of bytes that {@link #appendChange} adds. */
+  public int getChangeBytes(int index, Slice rowKey, boolean includesKey) {
+    KeyEntry keyEntry = includesKey ? keyEntries.get(index) : null;
+    int byteCount = lengths.getInt(index);
+    if (keyEntry != null) {
+      byteCount +=
+          EntryCursor.HEADER_BYTES
+              + keys.sliceKey(keyEntry.keyId, new Slice()).getLength()
+              + keyEntry.length;
+    }
+    return byteCount == 0 ? 0 : ChangeFormat.HEADER_BYTES + rowKey.getLength() + byteCount;
   }
 
   /**
