@@ -1,7 +1,11 @@
 package io.rowshard.storage;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.protocol.proto.ChangeSpan;
+import io.rowshard.protocol.proto.SourceProgress.CopyPoint;
+import io.rowshard.protocol.proto.StatePage;
 import io.rowshard.runtime.MemoryPool;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.EntryCursor;
@@ -13,6 +17,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The pools are those of a server with {@code memory=256MiB}, and each cell exceeds them. */
@@ -61,6 +66,31 @@ class OversizedItemMemoryTest {
     assertThat(flush).isCompleted();
     assertThat(fixture.simulation.await(fixture.readRemainingPages("row", firstPage)).keySet())
         .containsExactly("a", "b");
+  }
+
+  @Test
+  void copiesForAStandbyWaitForTheMemoryOfALargeCell() {
+    fixture.apply(TestMutation.put("row", "c", "v".repeat(8_000_000)));
+    fixture.flush();
+    MemoryPool pool = ((EngineContext) readField(fixture.engine, "context")).singlePageReads();
+    MemoryPool.Reservation otherRead =
+        pool.reserve(/* ownerId= */ 2, pool.getLimitBytes() - 100_000);
+    ChangeSource source = requireNonNull(fixture.store.getChanges());
+    List<CompletableFuture<StatePage>> pages =
+        Stream.generate(
+                () ->
+                    source.readState(
+                        ChangeSpan.getDefaultInstance(), CopyPoint.getDefaultInstance(), 1 << 20))
+            .limit(3)
+            .toList();
+
+    fixture.simulation.runUntil(() -> pool.getWaitingCount() == 3);
+    otherRead.release();
+    fixture.simulation.runUntil(() -> pool.getUsedBytes() > 4 * 8_000_000);
+    assertThat(pool.getWaitingCount()).isEqualTo(2);
+    assertThat(pages)
+        .allMatch(page -> fixture.simulation.await(page).getEntries().size() > 8_000_000);
+    assertThat(pool.getUsedBytes()).isZero();
   }
 
   @Test

@@ -32,8 +32,15 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.client.internal.admin.AsyncReplications;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RangeRecord;
+import io.rowshard.protocol.proto.ReadChangesRequest;
+import io.rowshard.protocol.proto.ReadChangesResponse;
+import io.rowshard.protocol.rpc.ClusterNetwork;
+import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.Address;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.history.SecretSearch;
@@ -761,6 +768,45 @@ class StandbyScenarioTest {
     simulation.await(primary.getAdmin().finishPurge(TABLE, progress -> {}));
 
     assertThat(verifyStandby()).isEqualTo(new ReplicationVerification(0, 150, 0, List.of()));
+  }
+
+  @Test
+  void primaryWithholdsALargeCellUntilARequestHasMemoryForIt() {
+    createStandby();
+    primary.save(new Put(TABLE, KEY).add("a large cell", new byte[600_000]));
+    RangeRecord range = primary.cluster.getMetadata().getRange(TABLE, KEY);
+    ReadChangesRequest.Builder request =
+        ReadChangesRequest.newBuilder()
+            .setTableId(range.getTableId())
+            .setReplicationId(
+                primary.cluster.getMetadata().getReplication(TABLE).getReplicationId())
+            .setByteLimit(1_000);
+    request
+        .addSpansBuilder()
+        .setRangeId(range.getRangeId())
+        .setRestarts(true)
+        .getCopyPointBuilder();
+    RpcChannel channel =
+        new RpcChannel(
+            primary.observerProcess,
+            ClusterNetwork.createForClient(primary.observerProcess.getNetwork()),
+            Address.parse(SimulatedCluster.getClientAddress(primary.getOwner())));
+    long timeoutNanos = Duration.ofSeconds(5).toNanos();
+
+    ReadChangesResponse withheld =
+        simulation.await(channel.call(Methods.READ_CHANGES, request.build(), timeoutNanos));
+    assertThat(withheld.getPagesList()).isEmpty();
+    request.setByteLimit(withheld.getDemandBytes());
+    assertThat(
+            simulation
+                .await(channel.call(Methods.READ_CHANGES, request.build(), timeoutNanos))
+                .getPages(0)
+                .getState()
+                .getEntries()
+                .size())
+        .isGreaterThan(600_000);
+    awaitWatermark();
+    assertThat(verifyStandby()).isEqualTo(new ReplicationVerification(2, 0, 0, List.of()));
   }
 
   @Test
