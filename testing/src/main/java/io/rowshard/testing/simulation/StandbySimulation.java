@@ -59,9 +59,7 @@ public final class StandbySimulation {
   private static final byte[] ERASED_KEY = "an erased row".getBytes(UTF_8);
   private static final int ERASED_WRITE_COUNT = 5;
 
-  /**
-   * These need the clients of {@link ClusterSimulation}, or void the times that the checks compare.
-   */
+  /** These need the clients of {@link ClusterSimulation}. */
   private static final ImmutableSet<FaultType> EXCLUDED_FAULTS =
       Sets.immutableEnumSet(
           FaultType.CRASH_AFTER_READ,
@@ -71,9 +69,7 @@ public final class StandbySimulation {
           FaultType.LATE_FRAMES,
           FaultType.LATE_FRAMES_OF_CRASHED_CLIENT,
           FaultType.CLIENT_CRASH,
-          FaultType.CLIENT_PAUSE,
-          FaultType.CLOCK_JUMP,
-          FaultType.WRONG_CLOCK);
+          FaultType.CLIENT_PAUSE);
 
   private final Simulation simulation;
   private final Choices choices;
