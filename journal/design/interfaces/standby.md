@@ -67,13 +67,55 @@ The lag was the primary's time less the watermark, so on the standby it included
 
 A stream reader had the same flaw: it kept each span's highest watermark, which stayed ten minutes ahead after a correction. It is in memory, so it recomputes a span's watermark from the monotonic time of its request and the last response's time.
 
+## The size of a request
+
+In seed 910044 a copy never finished. The guess was that one request at a time for each of the primary's servers is too little. A trace showed something else: each request reserved 32 KiB of a pool that held only one,
+for a round trip of 120 ms, and the responses had at most 9 KB. Two nearly idle servers thus took two of every three round trips from the one with a backlog, whose page was never complete, and so never had state.
+The same would hold in a large cluster, where the equal share is small.
+
+A request now reserves twice what its server's last response used, and at least a quarter of the equal share. With only that change to its traffic, the seed passes. Pipelining was not built, because a span's next request needs the position of its last page.
+
+The same field bounds large cells. The primary withholds a page that exceeds the request's limit by over 256 KiB, and reports its size, which costs one more read and round trip. `StateScan` takes a large cell's memory from the pool of single-page reads.
+The merges' pool would have been the natural one for background work, but a paced merge holds it for minutes, and all spans of the response would wait.
+
+## Verification
+
+| Option | Outcome |
+|---|---|
+| A pull also fetches the primary's entries, as for a copy, and the standby compares them once it has applied the changes | Chosen. Both sides are at one position without a pause, the primary needs no new code, and a difference names its row. It sends the whole table. |
+| Digests of pages | Not built. It would save the link, but both sides must first agree on the cutoff and the page's end, and a difference needs a second protocol to find its row. |
+| A client scans both clusters | Not built. A busy row never settles, and a scan has no idempotency keys. |
+
+Each side's purge hashes the keys of the rows that it finds absent, at its own time. So a key that the standby lacks is looked up as a hash, and keys that only the standby has, or that the primary has hashed, are not checked.
+
+On real processes at 4,000 rows/s, a standby was killed for 80 s with a retention of 10 s. All 90 ranges copied again by themselves. The largest table, 2.2 million cells, was current 7 s after the cluster's start had returned, and its verification took 11 s.
+The primary kept its rate without an error, at a p99 of 11 to 55 ms in sampled seconds of that period, and of 2 to 127 ms in the others.
+
+## Rejoining, and the Kafka sink
+
+`rejoin` is the client's sequence of a snapshot, a drop and a creation, so it copies everything. It first waits until every server enforces the fence, which the three manual commands did not. An incremental one was not built:
+it must also delete the former primary's unreplicated idempotency keys, which a copy never does.
+
+With `await.standby`, the sink waits on a second thread and commits the previous round's offsets. Waiting inside `preCommit` would stop consumption for two seconds in each round, and for the delivery timeout during an outage of the standby.
+
+## Where the primary's CPU goes
+
+This is async-profiler on one of three servers, for 45 s at 20,000 rows/s with a standby, at a load average near 100. Without the JIT compiler, it has 18,500 samples.
+
+| Work | Samples | Of the rest |
+|---|---|---|
+| Uploading and storing change files, taken as half of all uploads, since they match the runs in count and bytes | 1,180 | 7.3% |
+| Encoding them, three quarters of it LZ4 | 562 | 3.5% |
+| Serving the standby, without the socket's writes | 566 | 3.5% |
+| The journal | 83 | 0.5% |
+
+A third of the serving was the growth of each page's array. Allocating it once lowered the serving from 3.1 to 2.2% of all samples, in one profile each. **The target of 10% is still missed**, because the second copy alone costs about 11%.
+Only a change of the format removes that: [retaining the flushed runs](change-streams.md#options), or one file for the journals of several ranges.
+
 ## What remains
 
-- **Checks:** 5,000 seeds of `--standby` (400 have passed since the last fix), and a link of 80 ms on real processes. The simulation omits the faults in `StandbySimulation.EXCLUDED_FAULTS`, above all wrong clocks, and its table has no time to live.
+- **Checks:** 5,000 seeds of `--standby`; a few hundred have passed with wrong clocks, verifications and rejoins. Its table has no time to live.
 - **Scale:** nothing has run above seven servers. Each server of the standby holds the primary's routes as objects (`SourceRoutes`), and `StandbyProgress.summarize` visits all ranges at each tick of the coordinator, for the gauges. Run `FleetLoad` with a standby.
-- **Memory:** `StateScan` reserves nothing for a large cell or for its runs' read buffers.
-- **`replication verify`:** `StateScan` can produce a digest of a page at a position, and the standby can compare it where `PageApplication` would apply it. Both sides must use the same cutoffs.
-- **`replication rejoin`:** today three commands, with a full copy. An incremental one must also delete the former primary's unreplicated idempotency keys, which a copy never does.
 - **`promote --allow-incomplete`:** it should give the ranges that are being copied a `LossBound`, so that replays are refused there. `replication delete --force` does not.
-- The Kafka sink and the gateway lack `waitUntilStandbyApplied`, and `rowshard status` does not list replications.
+- The gateway lacks `waitUntilStandbyApplied`, and `rowshard status` does not list replications.
 - A drop is refused instead of mirrored, and the HBase adapter's write fences are not mirrored.

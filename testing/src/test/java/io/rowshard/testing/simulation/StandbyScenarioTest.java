@@ -16,6 +16,7 @@ import io.rowshard.client.Change;
 import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Increment;
 import io.rowshard.client.Permission;
 import io.rowshard.client.Put;
 import io.rowshard.client.ReplicationStatus;
@@ -751,6 +752,27 @@ class StandbyScenarioTest {
     assertFailure(primary.getAdmin().getReplications().verifyReplication(TABLE), "is no standby");
     partitionSites();
     assertFailure(admin.getReplications().verifyReplication(TABLE), "does not advance");
+  }
+
+  /** Cells and keys expire during each verification, and only one side has removed them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void verificationIgnoresWhatHasExpired(boolean flushesPrimary) {
+    Duration lifetime = Duration.ofSeconds(10);
+    simulation.await(primary.getAdmin().alterTable(TABLE, new TableOptions(lifetime, lifetime)));
+    createStandby();
+    for (int index = 0; index < 100; index++) {
+      primary.save(
+          new Increment(TABLE, KEY)
+              .add("column-" + index, 1)
+              .idempotencyKey(toBytes("key-" + index)));
+      simulation.await((flushesPrimary ? primary.getAdmin() : admin).flushTable(TABLE));
+      simulation.runFor(Duration.ofMillis(300));
+      ReplicationVerification result = verifyStandby();
+      assertThat(result.differenceCount()).isZero();
+      assertThat(List.of(result.cellCount(), result.idempotencyKeyCount()))
+          .allMatch(count -> count > 0 && count < 50);
+    }
   }
 
   /** Only the standby's purge finds the row absent, and hashes its keys. */
