@@ -43,7 +43,7 @@ final class IntakeQueue {
 
   /** Returns false if {@code client} has no memory for the request. */
   boolean tryAddRequest(ClientAccount client, CreditPool.Request request, Runnable starter) {
-    long reservedBytes = HeldRequest.OVERHEAD_BYTES + request.byteCount;
+    long reservedBytes = HeldRequest.OVERHEAD_BYTES + (long) request.byteCount;
     if (!client.tryReserveRequest(reservedBytes)) {
       return false;
     }
