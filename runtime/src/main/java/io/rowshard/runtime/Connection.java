@@ -56,7 +56,7 @@ public interface Connection {
 
   /**
    * Like {@link #send}, for a request that the peer may defer and then answers with one frame, when
-   * no other frame is expected. Both may travel as datagrams.
+   * no other frame is expected soon. Both may travel as datagrams.
    */
   default void sendDeferrable(ByteBuf frame) {
     send(frame);

@@ -35,8 +35,8 @@ public final class DatagramClient {
   /** The timeout is this multiple of the recent peak latency, if that is longer. */
   private static final int LATENCY_FACTOR = 3;
 
-  /** Bounds the delay that a lost datagram adds, at 600 ms. */
-  private static final long MAX_PEAK_LATENCY_NANOS = MILLISECONDS.toNanos(200);
+  /** Bounds a loss's delay at 300 ms, which is less than a client takes to suspect a server. */
+  private static final long MAX_PEAK_LATENCY_NANOS = MILLISECONDS.toNanos(100);
 
   private static final long NO_REQUEST = Long.MAX_VALUE;
 

@@ -41,6 +41,8 @@ public final class RpcChannel {
   /** The calls whose responses may not wait in the socket. */
   private int urgentCallCount;
 
+  private int longPollCount;
+
   /** The delay that the latest of the other calls permits. */
   private long maxResponseDelayNanos;
 
@@ -63,6 +65,7 @@ public final class RpcChannel {
     final long keepAliveCountAtSend;
     long deadlineNanos;
     boolean isUrgent;
+    boolean isLongPoll;
 
     /** Set if the deadline is extended while the peer shows progress. */
     @Nullable Extension extension;
@@ -159,6 +162,17 @@ public final class RpcChannel {
     return call;
   }
 
+  /**
+   * Records that the peer will probably hold the call of {@code response} for seconds.
+   * Later requests may then travel as datagrams, as if it were not in flight.
+   */
+  public void markLongPoll(CompletableFuture<?> response) {
+    if (response instanceof Call<?> call && calls.get(call.callId) == call && !call.isLongPoll) {
+      call.isLongPoll = true;
+      longPollCount++;
+    }
+  }
+
   private <Q, R> Call<R> startCall(Method<Q, R> method, Q request, long timeoutNanos) {
     if (connection == null) {
       connection = network.connect(address, new ResponseHandler());
@@ -178,7 +192,7 @@ public final class RpcChannel {
     ByteBuf frame =
         Frames.encode(
             network.getAllocator(), method.id(), call.callId, method.requestCodec(), request);
-    if (!call.isUrgent && calls.size() == 1) {
+    if (!call.isUrgent && calls.size() == 1 + longPollCount) {
       connection.sendDeferrable(frame);
     } else {
       connection.send(frame);
@@ -191,6 +205,9 @@ public final class RpcChannel {
     calls.remove(call.callId);
     if (call.isUrgent) {
       urgentCallCount--;
+    }
+    if (call.isLongPoll) {
+      longPollCount--;
     }
     updateInputDelay();
   }
@@ -233,6 +250,7 @@ public final class RpcChannel {
     List<Call<?>> failedCalls = List.copyOf(calls.values());
     calls.clear();
     urgentCallCount = 0;
+    longPollCount = 0;
     for (Call<?> call : failedCalls) {
       call.completeExceptionally(
           new RpcException(code, describeCall(call) + " failed: " + cause.getMessage(), cause));

@@ -180,7 +180,6 @@ class DatagramScenarioTest {
 
   @Test
   void slowServerReceivesFewRequestsTwice() {
-    sendRequests(10, 100);
     responseDelay = Duration.ofMillis(300);
 
     sendRequests(1_000, 100);
@@ -190,7 +189,7 @@ class DatagramScenarioTest {
 
   @Test
   void slowServerKeepsReceivingDatagrams() {
-    responseDelay = Duration.ofMillis(300);
+    responseDelay = Duration.ofMillis(250);
 
     sendRequests(100, 100);
 

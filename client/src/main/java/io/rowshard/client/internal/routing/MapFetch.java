@@ -129,17 +129,17 @@ final class MapFetch {
     long waitNanos = MILLISECONDS.toNanos(pageRequest.getWaitMillis());
     pageDueNanos = context.getNowNanos() + waitNanos + timeoutNanos;
     partialStartNanos = Long.MAX_VALUE;
-    context
-        .loop()
-        .observe(
+    CompletableFuture<GetMapResponse> response =
             channel.callWhileResponsive(
                 Methods.GET_MAP,
                 pageRequest,
                 waitNanos + timeoutNanos / 2,
                 timeoutNanos / 2,
-                waitNanos + context.deliveryTimeoutNanos()),
-            this::handlePage,
-            result::completeExceptionally);
+                waitNanos + context.deliveryTimeoutNanos());
+    if (waitNanos > 0) {
+      channel.markLongPoll(response);
+    }
+    context.loop().observe(response, this::handlePage, result::completeExceptionally);
   }
 
   private void handlePage(GetMapResponse page) {
