@@ -23,8 +23,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A connection uses datagrams once the server has answered a probe of full size, so a path that
  * drops them delays no frame. It has one frame in flight, which bounds its rate. If no response
- * arrives in time, it repeats that frame on the stream, and stays there for a period that doubles.
- * The timeout follows the server's latency, because the stream costs a slow server more packets.
+ * arrives in time, it repeats that frame on the stream, and stays there for a period that doubles,
+ * or until a slow server has recovered. The timeout follows the server's latency, because the
+ * stream costs a slow server more packets.
  */
 public final class DatagramClient {
   private static final Logger LOG = LoggerFactory.getLogger(DatagramClient.class);
@@ -111,7 +112,7 @@ public final class DatagramClient {
     /** Falls by a quarter with each faster response. */
     private long peakLatencyNanos;
 
-    /** Rises with each probe and timeout, and falls with each response to a probe or request. */
+    /** Rises with each probe and timeout, and falls with each response. */
     private int failureCount;
 
     OutboundConnection() {
@@ -137,8 +138,7 @@ public final class DatagramClient {
     }
 
     private void sendRequest(byte[] message) {
-      long timeoutNanos = Math.max(RESPONSE_TIMEOUT_NANOS, LATENCY_FACTOR * peakLatencyNanos);
-      long stepCount = (requestNanos + timeoutNanos) / TIMEOUT_STEP_NANOS + 1;
+      long stepCount = (requestNanos + getTimeoutNanos()) / TIMEOUT_STEP_NANOS + 1;
       responseTimer =
           loop.schedule(stepCount * TIMEOUT_STEP_NANOS - requestNanos, this::handleTimeout);
       requireNonNull(codec)
@@ -176,10 +176,10 @@ public final class DatagramClient {
     private void handleTimeout() {
       state = State.SUSPENDED;
       repeatMessage();
-      boolean isIsolated = failureCount == 0;
-      postponeProbe();
-      if (isIsolated) {
+      if (failureCount == 0) {
         sendProbe();
+      } else {
+        postponeProbe();
       }
     }
 
@@ -195,12 +195,25 @@ public final class DatagramClient {
     @Override
     void deliverFrame(ByteBuf content) {
       if (requestNanos != NO_REQUEST) {
-        long latencyNanos =
-            Math.min(loop.getMonotonicNanos() - requestNanos, MAX_PEAK_LATENCY_NANOS);
-        peakLatencyNanos = Math.max(latencyNanos, peakLatencyNanos * 3 / 4);
+        recordLatency(loop.getMonotonicNanos() - requestNanos);
         requestNanos = NO_REQUEST;
       }
       super.deliverFrame(content);
+    }
+
+    /** The timeouts of a server that has become fast again say nothing about the path. */
+    private void recordLatency(long latencyNanos) {
+      boolean wasSlow = getTimeoutNanos() > RESPONSE_TIMEOUT_NANOS;
+      peakLatencyNanos =
+          Math.max(Math.min(latencyNanos, MAX_PEAK_LATENCY_NANOS), peakLatencyNanos * 3 / 4);
+      if (wasSlow && getTimeoutNanos() == RESPONSE_TIMEOUT_NANOS) {
+        failureCount = 0;
+        nextProbeNanos = 0;
+      }
+    }
+
+    private long getTimeoutNanos() {
+      return Math.max(RESPONSE_TIMEOUT_NANOS, LATENCY_FACTOR * peakLatencyNanos);
     }
 
     private void cancelTimer() {
@@ -212,10 +225,7 @@ public final class DatagramClient {
 
     void receiveResponse(DatagramHeader header, ByteBuf fragment) {
       if (header.isProbe()) {
-        if (state == State.PROBING) {
-          state = State.ACTIVE;
-          failureCount = Math.max(0, failureCount - 1);
-        }
+        state = state == State.PROBING ? State.ACTIVE : state;
         return;
       }
       ByteBuf message =

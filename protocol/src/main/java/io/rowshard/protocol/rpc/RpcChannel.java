@@ -163,8 +163,8 @@ public final class RpcChannel {
   }
 
   /**
-   * Records that the peer will probably hold the call of {@code response} for seconds.
-   * Later requests may then travel as datagrams, as if it were not in flight.
+   * Records that the peer will probably hold the call of {@code response} for seconds. Later
+   * requests may then travel as datagrams, as if it were not in flight.
    */
   public void markLongPoll(CompletableFuture<?> response) {
     if (response instanceof Call<?> call && calls.get(call.callId) == call && !call.isLongPoll) {

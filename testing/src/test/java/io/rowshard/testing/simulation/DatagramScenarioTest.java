@@ -197,7 +197,7 @@ class DatagramScenarioTest {
   }
 
   @Test
-  void datagramsResumeWithinAboutTheDurationOfAnOverload() {
+  void datagramsResumeAFewRequestsAfterAnOverload() {
     sendRequests(10, 100);
     responseDelay = Duration.ofSeconds(1);
     for (int i = 0; i < 15; i++) {
@@ -205,12 +205,12 @@ class DatagramScenarioTest {
       simulation.runFor(Duration.ofMillis(1_200));
     }
     responseDelay = Duration.ofMillis(1);
-    simulation.runFor(Duration.ofSeconds(16));
+    sendRequests(4, 100);
     long startCount = listener.getDatagramCounts().requestCount();
 
     sendRequests(5, 100);
 
-    assertThat(listener.getDatagramCounts().requestCount() - startCount).isEqualTo(4);
+    assertThat(listener.getDatagramCounts().requestCount() - startCount).isEqualTo(5);
   }
 
   @Test

@@ -130,12 +130,12 @@ final class MapFetch {
     pageDueNanos = context.getNowNanos() + waitNanos + timeoutNanos;
     partialStartNanos = Long.MAX_VALUE;
     CompletableFuture<GetMapResponse> response =
-            channel.callWhileResponsive(
-                Methods.GET_MAP,
-                pageRequest,
-                waitNanos + timeoutNanos / 2,
-                timeoutNanos / 2,
-                waitNanos + context.deliveryTimeoutNanos());
+        channel.callWhileResponsive(
+            Methods.GET_MAP,
+            pageRequest,
+            waitNanos + timeoutNanos / 2,
+            timeoutNanos / 2,
+            waitNanos + context.deliveryTimeoutNanos());
     if (waitNanos > 0) {
       channel.markLongPoll(response);
     }
