@@ -68,6 +68,28 @@ A replay lowered each server's recorded range count as a rule would have, by at 
 
 The chosen rule starts at 10 points with 70% of the load, and so lies between the third row and the fourth. Each further gain costs moves, and capacity that a rack's loss needs.
 
+## On the machines
+
+Each run had its own hosts, and included other changes, such as faster commits at the coordinator. So no row isolates this one. Stalls are the longest in seconds, for puts, for counters and reads, and for other ranges.
+
+| Servers | Commit | Withheld, median | A rack is cut off | Survivors evicted within 25 s |
+|---|---|---|---|---|
+| 30 | Four runs before | 4 to 8% | 3.1-5.3; 4.8-17.5; 3.1-12.5 | One in two of the runs |
+| 30 | `8d11fb85` | 1.5% | 4.1; 8.1; 5.1 | 0 |
+| 30 | `8d11fb85` | 2% | 3.3; 4.8; 3.3 | 0 |
+| 30 | `aa06cef8` | 16% | 5.0; 5.4; 4.2 | 0 |
+| 300 | `3f5ac55d` | 5.5% | 20 for the median generator | 4 |
+| 300 | `0589eb3d` | 2.7% | 8.2 for the median generator | 0 |
+
+On the harsh hosts, four survivors with 45 to 61% withheld ended the recovery with 48 to 274 ranges, and the healthy ones with 398. Their mean latencies were then alike, at 77 to 146 ms.
+On 300 servers, three quarters of the survivors had 323 to 336 ranges. Without a fault, the median generator's p99 was 53 ms, on milder hosts than before.
+
+## What remains
+
+1. **The targets of 2, 4 and 1 s are missed for lack of CPU.** The three logs that we read had left the lost rack after about 80 ms. But most survivors then have 10 to 25% idle, and a mean write latency of 100 to 500 ms while they recover.
+2. **There were still 17 evictions for a severe delay on 300 servers, and 122 sheds.** At least three evictions hit a burst that had ended seconds later. A longer timeout would spare those, but a server with 5% of a core would then [stall for 2.8 s](slow-servers.md#what-the-second-run-on-300-machines-showed).
+3. **Near saturation, a server's own load causes pressure.** After the rack's loss, 26 of 200 survivors shed load, most with 20 to 30% against a median of 12%. We did not measure whether that helped.
+
 ## What failed
 
 - **One share for every emptied server, with half of its capacity restored.** It needs no pressure, but 7 of 8 cases of `rackLossAfterShortDelaysSpreadsOverTheSurvivors` failed, with up to 191 ranges for a limit of 168. That test is right: a server whose burst has ended has capacity that the others need. So a warm server without a history of pressure still takes up to two shares, and the test is unchanged.
