@@ -218,7 +218,10 @@ public final class Locator {
   public void watchEviction(long waitStartNanos) {
     hasUnservedWatch = true;
     if (fetch != null && fetch.request.getWaitsForServerChange()) {
-      fetch.renewSilenceCheck();
+      // While all servers are slow, a late reply suggests no failure, and keep-alives add load.
+      if (context.getNowNanos() - fetch.getLastFrameNanos() >= replacedFetches.getAnswerNanos()) {
+        fetch.renewSilenceCheck();
+      }
     } else if (lastResponseNanos < context.getNowNanos() - getEvictionPollNanos()) {
       watchMap(waitStartNanos);
     } else if (fetch == null) {

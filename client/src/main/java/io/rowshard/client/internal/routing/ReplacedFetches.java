@@ -36,11 +36,16 @@ final class ReplacedFetches {
     replyNanos += excessNanos / (excessNanos > 0 ? RISE_DIVISOR : FALL_DIVISOR);
   }
 
+  /** Returns the time within which a server's answer is still to be expected. */
+  long getAnswerNanos() {
+    return 2 * replyNanos;
+  }
+
   /** Returns whether an answer is arriving, or has had less time than replies usually take. */
   boolean isAnswerExpected(long nowNanos) {
     fetches.removeIf(MapFetch::isFinished);
     return fetches.stream()
         .anyMatch(
-            fetch -> nowNanos - fetch.startNanos < 2 * replyNanos || fetch.isReceiving(nowNanos));
+            fetch -> nowNanos - fetch.startNanos < getAnswerNanos() || fetch.isReceiving(nowNanos));
   }
 }
