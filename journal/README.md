@@ -49,6 +49,7 @@ Add each new design entry or measurement to the index below.
 - [Admission of reads](design/server/read-admission.md)
 - [One admission component for the server](design/server/server-admission.md)
 - [Quotas](design/server/quotas.md)
+- [A saturated server](design/server/overload.md)
 - [Sharing a server between tables](design/server/table-fairness.md)
 - [One memory pool](design/server/memory-pool.md)
 - [Session memory](design/server/session-memory.md)

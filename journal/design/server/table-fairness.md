@@ -63,3 +63,20 @@ Even with the burst cut to a quarter, single seconds had a p99 of 80 to 500 ms. 
 The burst's rows have 30 s, which leaves no room to cut it further. A server with a core of its own was not measured.
 
 The fleet shape is unaffected. In one simultaneous pair of three servers, with quotas and the memory pool too, it saved 13,355 rows per CPU second against 12,969.
+
+## A fair queue instead of a limit
+
+The [intake queue](overload.md) orders small requests by table, and delays none while the server has time. `cd3d2549` and `0589eb3d` alternated three times on a quiet machine.
+With a core for each server, the burst offered 150,000 rows/s.
+
+| | Two cores: before | After | Four cores: before | After |
+|---|---|---|---|---|
+| Steady writers: the median second's p99, ms | 1,540; 934; 1,131 | 737; 819; 885 | 655; 557; 557 | 410; 475; 557 |
+| Dashboard p99, ms | 1,640; 1,232; 1,156 | 1,198; 1,201; 1,265 | 767; 708; 750 | **800; 852; 864** |
+| Dashboard p50, ms | 311; 259; 251 | **329; 337; 333** | 147; 139; 156 | **187; 203; 196** |
+| Burst, thousand rows/s | 41; 51; 56 | 60; 44; 52 | 96; 126; 137 | 115; 119; 121 |
+| One server's refused rows a second | 1,752; 1,021; 403 | **2,376; 3,012; 1,669** | 5,495; 5,093; 4,125 | **5,689; 6,622; 6,072** |
+| Its mean loop lag, ms | 44; 51; 40 | **77; 76; 76** | 26; 28; 25 | **46; 46; 37** |
+
+**The target of 100 ms is still missed.** Writers gain, and the dashboard loses. Its reads are in no queue of writes: they wait for cores.
+On two cores the loop ran for 23% of the time and was runnable without a core for 75%, and a relay for about 55%. A cold read needs several iterations of its owner's loop, a disk thread, both followers and the relay twice.
