@@ -84,3 +84,19 @@ bootstrap server sent 82% of 49 MB to 200 clients. The first request now names n
   the open connection, so a new small cluster needs no further handshake.
 - A listed server may be unreachable. If the random one fails, is behind, or sends nothing within 400 ms plus the duration of the first request, the
   bootstrap server sends the routes after all. Trying further random servers would cost that delay for each silent one.
+
+## Moved routes without their keys
+
+The loss of 100 of 300 servers moves 20,000 routes. At about 30 bytes each, the 200 survivors need 120 MB, and the budget's burst was 8 MiB. Most new owners were referred to peers, and on
+300 machines they started their fences 2.2 to 2.7 s after the eviction.
+
+| Option | Verdict |
+|---|---|
+| A burst of 128 MiB | No new message, but a second of a 1 Gbit/s link, ahead of the coordinators' replication, and more with longer keys. Not built. |
+| Compress the pages | The start keys remain, so it was estimated at a factor of two. Not built. |
+| Send assignments before the map | Recoveries would start, but puts wait until clients have the routes. Not built. |
+| **Omit what the receiver has** | A range keeps its bounds for as long as it has its ID, and IDs ascend. So a watch names the highest ID of its map, and a route up to that takes under 5 bytes. |
+
+That is 20 MB for the rack, and the burst is now 32 MiB. `RackLossMapScenarioTest` has the same ratio on 30 servers, and requires that no server is referred. At 1,000 servers about 100 get the update directly, instead of 4.
+
+In the next run on 300 machines, the median fence of each wave of evictions started within 0.4 s of the wave's first. That run also had deferred responses and the priority of failovers' commits, so it does not show this change's own gain.

@@ -75,6 +75,23 @@ Eight I/O threads in each generator did not help (31 s). In the run with socket 
 
 So the old code did better only because it left the table on one or two servers. Workers on their own machines do not compete with the servers, but this was not measured on separate machines.
 
+## With CPUs for each server
+
+`benchmark/probes/new-table` gives each of eight new servers two CPUs of an idle machine, and 16 to the 4,000 clients and the coordinators. The variants alternated at `5f5da598`, and in a run of 600 CPU seconds the host withheld 50 to 240 more. No write failed.
+
+| Table | Split | Even after | Longest write |
+|---|---|---|---|
+| Spread from its creation, four runs | None | 4, 6, 11 and 15 s | 2.4, 2.5, 3.0 and 3.8 s |
+| One range, three runs; the probe crashed in a fourth | After 5 to 7 s, into 45 to 64 parts | 11, 12 and 12 s | 4.7, 6.8 and 7.9 s |
+
+So the target of 15 s is met, and of the 23 s about 16 were the shared machine. About 3 s are the cost of any cold start at the full rate. The other 4 s belong to the split, because it pays that cost twice:
+
+- The first server saves 3,000 to 6,000 rows in its first second, and reaches 36,000 or more a second by the fifth, with both CPUs busy. Its backlog is then 3 s old.
+- In the second of the split, 4,000 to 23,000 rows are saved, while the seven others accept connections and interpret their code. They need 4 s to work off the backlog.
+
+The owner got no part in any of these runs, presumably because it was shedding load by then, and the balancer gave it its share afterwards. Leaving most parts with the one warm server and moving them gradually might shorten the wait, and would delay the even load.
+Neither that nor fewer preparing flushes was tried.
+
 ## What failed
 
 A part's first load window covered the time before it opened, so it looked idle. Dividing all rates by the open time broke a table's read counter, which is derived from the read rate.

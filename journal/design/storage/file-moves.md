@@ -43,9 +43,22 @@ Four real servers grew to eight on 2 GiB of tmpfs each, with about 3 GiB of runs
 
 Before the growth, the p99 was 1 ms in every second. The runs end within 10% of their mean, but **the volumes only within 13 and 24%**: the old servers kept 250 to 500 MiB of other files, and the new ones 100 to 200.
 That excess is there without moves too. A later run, which ended 15% from the mean, listed it: 208 to 232 MiB of log segments and 48 to 72 MiB of recycled ones on the old servers, against 96 to 152 and at most 8 on the new ones.
-The fills were 21.7 to 22.2%, so the disks would become full together. Counting logs as stored bytes would even out small volumes, at the cost of moves that follow the logs. It was not built, because the excess does not grow with the runs.
+The fills were 21.7 to 22.2%, so the disks would become full together. Logs did not count as stored bytes then.
 
 The slow seconds are the first one to three of the moves. The new processes are log followers that have not compiled their code yet, which is the likely cause. A slow start of the moves to each server is untried. In that later run the worst second had a p99 of 2 ms, with the same code for moves, so the spike does not always occur.
+
+### Counting the logs
+
+The excess of the old servers does not end by itself. A log keeps the spare segments of its busiest time until it uses them, and at 190 KB/s that takes 45 s for each. The same growth ran for 150 s at 1,500 rows/s, once for each variant:
+
+| Fill | Largest deviation of a volume's use from the mean, after 30; 60; 90; 120; 150 s | MiB of runs on old; new servers after 150 s |
+|---|---|---|
+| Runs only | 25; 26; 24; 20; 19% | 333 to 368; 386 to 389 |
+| **Runs, log replicas and recycled files** | 3; 3; 2; 2; 1% | 211 to 309; 421 to 508 |
+
+The price is that about a quarter more bytes move, and that some move back when the logs shrink: both variants were 8% from the mean just after the load's end. Releasing surplus spares would remove the cause, but spares decide how fast a log leaves a slow follower, so they were left alone.
+
+Counting logs always failed in the simulated scenarios, whose logs are three times their runs: every run left the old servers, which were still the fuller ones. So logs count only while the runs outweigh them.
 
 The planner was timed alone, on 60,000 ranges of 80 runs on 300 servers:
 

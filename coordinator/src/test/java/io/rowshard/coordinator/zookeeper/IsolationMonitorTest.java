@@ -1,12 +1,16 @@
 package io.rowshard.coordinator.zookeeper;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.coordinator.ControlPlane;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.ElectionStatus;
+import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.Reachability;
 import io.rowshard.protocol.rpc.ClusterNetwork;
+import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.simulator.SimulatedProcess;
 import java.util.ArrayList;
@@ -47,6 +51,32 @@ class IsolationMonitorTest {
     plane.runForSeconds(90);
 
     assertThat(!reasons.isEmpty()).isEqualTo(expectsResignation);
+  }
+
+  /** After a partition heals, closed connections still deliver one heartbeat of an old log each. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void resignsOnlyForServersThatCallAStandbyRepeatedly(int callCount, boolean expectsResignation) {
+    ControlPlane plane = startPlaneWithUnansweredCalls(0);
+    SimulatedProcess process = plane.getActiveCoordinator();
+    RpcChannel channel =
+        new RpcChannel(
+            process,
+            ClusterNetwork.createForNode(process.getNetwork(), ""),
+            plane.listStandbyAddresses().get(0));
+    for (int index = 0; index < 10 * callCount; index++) {
+      HeartbeatRequest request =
+          HeartbeatRequest.newBuilder().setLogId(100 + index / callCount).build();
+      process.schedule(
+          SECONDS.toNanos(10 + index),
+          () -> {
+            var unused = channel.call(Methods.HEARTBEAT, request, SECONDS.toNanos(1));
+          });
+    }
+
+    List<String> reasons = collectResignationReasons(plane);
+
+    assertThat(!reasons.isEmpty()).as("reasons=%s", reasons).isEqualTo(expectsResignation);
   }
 
   /** The leader calls the servers to read their clocks, and a standby to ping them. */

@@ -1,0 +1,13 @@
+# The active coordinator resigned after a partition had healed
+
+**Found by:** reading the coordinators' logs of the runs on separate machines. They had 15 resignations in nine runs, and in each the leader reported at least as many callers as the cluster had servers, less one.
+
+**Symptom:** Ten seconds after a rack of 100 servers returned, the leader logged "387 servers call a standby, but only 299 reach this coordinator", in a cluster of 300. Its successor resigned
+six seconds after its start. Others resigned while a cluster started, at 585 against 583.
+
+**Cause:** A coordinator counted each log ID and each registering address for 5 s after one call, and five polls in 4 s decide a resignation. So a single stray call to a standby was enough.
+A starting server makes one such call, its first `Register`. After a partition they are most likely heartbeats of closed logs, which TCP retransmits late; no packet trace confirms that.
+
+**Fix:** A caller counts only from its second call within 5 s. A server that can reach only a standby repeats its calls more often than that.
+
+**Test:** `IsolationMonitorTest.resignsOnlyForServersThatCallAStandbyRepeatedly`. The fix has not run on separate machines.
