@@ -21,6 +21,7 @@ Add each new design entry or measurement to the index below.
 - [What a cold process costs](design/runtime/cold-start.md)
 - [Sockets, wake-ups and the event loop: what is left to save](design/runtime/foreground-cpu.md)
 - [Lingered writes as datagrams](design/runtime/datagrams.md)
+- [When a client leaves datagrams](design/runtime/datagram-fallback.md)
 - [The server's garbage collector](design/runtime/garbage-collector.md)
 - [Assumptions about libraries](design/runtime/library-assumptions.md)
 - [Code that a review proposed to delete](design/runtime/kept-code.md)

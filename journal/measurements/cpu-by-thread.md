@@ -48,6 +48,14 @@ So a few writes on TCP nearly double the groups and the syncs. On the machines, 
 A regression over main's servers gives 0.4 to 0.5 ms of the loop for each group. So 28 more groups on 30 servers cost about 0.35 cores there, and 0.25 in the log threads: most of main's lasting excess in those threads.
 The groups also rise to 100 to 200 for many seconds while servers are slow, and in the release to 90. Late rows ask for no delay, which may be the cause.
 
-## What remains
+## One group for both transports
 
-Let the group wait for both transports' batches of one release time, or let one thread release both. The mixed load above tests that. It was not built.
+Since `149f3ced`, a group is not appended early while any socket thread has a batch that is due. The group's own deadline, an eighth of the delay later, still bounds the wait.
+In one simultaneous pair with the mixed load, groups fell from 64.0 to 37.8 a second, and the servers from 52.9 to 50.2 µs per row without the compilers. The log threads took 3.6 µs instead of 5.0.
+On 30 quiet VMs, `8d11fb85` then committed 38 groups a second.
+
+| Option | Why not |
+|---|---|
+| The last thread hands over all batches | A relay that is busy with handshakes or large frames would delay the datagrams without a bound. |
+| The first thread takes the others' batches | What is still in the others' sockets would wait for a whole further interval. |
+| Only the last thread wakes the loop | The loop is often awake already. |

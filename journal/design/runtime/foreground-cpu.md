@@ -71,3 +71,39 @@ After an invalid record, BoringSSL's engine reports success and asks for a `wrap
 [Datagrams](datagrams.md) were built later, and a barrier turned out to be [less than half of a read](../storage/read-barriers.md#can-barriers-be-cheaper).
 
 On a machine that lacks CPU, 12,000 TLS handshakes could starve the writes for about a minute. They now [run in time slices](../security/tls.md#thousands-of-handshakes-at-once).
+
+## A second profile, with datagrams
+
+A server of `2ca916dc` took 59 µs per row in its second minute: the loop 46%, the compilers 16%, the UDP relay 14%, and flushes, log writes and replica writes 5 to 6% each.
+Of the loop's share, deciding writes is 13 points, replies 3, and the log's LZ4 2. The largest single items are the replies' `sendto` at 6%, and LZ4, `epoll` and disk writes at 4 to 5% each. No Java method exceeds 1.2%.
+
+**The compilers repeat no work.** In 125 s, C2 compiled 2,416 methods 2,550 times, and discarded 64 compilations. The largest 100 are a third of its code. What it compiles after the first minute are the paths of reads and flushes, which run 10 to 100 times a second.
+
+Most variants ran as different servers of one cluster, once, at a load average of 50 to 110. Differences of about 2% are noise, because the servers' rows differ by as much.
+
+| Server change | Compilers in the first 95 s | Other threads from second 55 on | Outcome |
+|---|---|---|---|
+| One copy of a datagram instead of two, one queue entry for a batch, and no look at an idle stream | | -1.4%. In profiles, receiving fell by a fifth and collections by 30%. | Kept. The three were not measured apart. |
+| `InlineSmallCode=500` | -14 to -16% | 0%, but +5% from second 90 on in a pair of clusters, whose clients differed by 3% | Not kept. |
+| All inlining limits halved | -26% | +4%, with 5% fewer rows | Not kept. |
+| No loop optimizations | -14% | -1%, with 4% fewer rows | Not kept. |
+| Ten times the thresholds of C2 | -45% | +13% | Not kept. |
+| A third of those thresholds | About +20% | No gain | Not kept. |
+| C1 alone | -92% | +27% | Not kept, although the first 95 s cost 21% less in total. |
+| Huge pages for `malloc` | | -2%; 0% | Not kept. |
+| The parallel collector | | Inconclusive: that server had 12% more rows | Its full collections [could evict a server](garbage-collector.md). |
+
+The options that save compilation are paid for afterward, and a server runs for weeks.
+
+Client variants ran as two generators of 2,000 clients on one cluster.
+
+| Client change | CPU per row | Outcome |
+|---|---|---|
+| A short timer joins an existing slot | 0 to -3%, with 4 to 12% fewer wake-ups | Not kept: within the noise. |
+| Send times rounded to 4% of the linger | -2% | Not kept: within the noise, and replies could wait longer. |
+| Caches of the last table's routes, of the first thread's failure owner, and of the absence of map changes | -3.3%; -3.7% | Not kept: three caches, which matter mostly with thousands of clients in one heap. |
+| `-XX:+UseTransparentHugePages` | -8% | An option of the application. |
+
+A request takes two or three steps of the pipeline and two timers, and each finds its client's objects cold. Reaching 0.6 times the CPU of `1a56ca9f` would take a pipeline with a few large objects, which was not built.
+
+With TLS, the datagrams' AES-GCM is 4% of a server, of which two fifths is `Cipher.init` on a cold cipher. BoringSSL is about as much, on the connections of peers, reads and repeated requests. Nothing changed there.
