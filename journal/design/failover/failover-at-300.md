@@ -43,6 +43,25 @@ The active coordinator had two cores. Its loop ran for 44% of the time and waite
 The guess was that the time slice limits the commits. In this load it does not, because a slice only yields to work that is waiting, and heartbeats alone leave enough.
 The second row's loss came at least in part from the search for an urgent commit, which took 13% of the loop and now takes a flag. We did not get a clean pair after that. **A coordinator of 300 servers needs a whole core for its loop.**
 
+## The next run on 300 servers
+
+`0589eb3d` has these changes, smaller routes and a new health policy. Its active coordinator had four cores, and its hosts withheld half as much, so it isolates none of them. No write failed.
+
+| A rack is cut off, s | `3f5ac55d` | `0589eb3d` |
+|---|---|---|
+| From an eviction until the median owner fences | 0.05, and 2.2 to 2.7 in the later batches | Under 0.1, and 0.4 in one of eleven batches |
+| From an owner's last replay to its last open, median: at single evictions; after the rack | 0.2 to 2.4; 2 to 4.5 | 0.04 to 0.13; 0.23 |
+| From the first to the last eviction | 1.3 | 3.9 |
+| From the last eviction to the last open | 11.5 | 2.1 |
+| The median generator's longest stall | 19.7 | 8.2 |
+
+The median owner's longest steps were then 0.25 s for a fence, 0.89 for the read, 0.17 for session memory, 0.32 for opening the store, 0.11 for the replay and 0.26 for the tail. Two of them were needless waits:
+
+- A reservation of free session memory waited for the next iteration of the loop. It is now granted at once.
+- Stores open during the read while the session pool is under a quarter full. The loan to the replay pool lowers that pool's limit by 39%, so a rack's checkpoints probably did not fit. The quarter now refers to its capacity.
+
+Neither is measured. Together they can save at most those 0.5 s.
+
 ## Cold counters: one round in each iteration
 
 `LoadScheduler` started one range's round in each task, and a task that resubmits itself runs once in each iteration of the loop. A saturated server has 3 to 10 iterations a second, and up to 133 ranges with counters or appends.

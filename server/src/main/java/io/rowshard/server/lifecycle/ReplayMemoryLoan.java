@@ -9,7 +9,7 @@ import io.rowshard.runtime.MemoryPool;
  */
 final class ReplayMemoryLoan {
   /** A loan starts or continues only while sessions use less than one part in this many. */
-  private static final int SESSION_DIVISOR = 4;
+  static final int SESSION_DIVISOR = 4;
 
   private final MemoryPool replayPool;
   private final MemoryPool sessionPool;

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * cause no deadlock.
  */
 final class StorePrefetcher {
-  /** Prefetched checkpoints may fill the session pool up to one part in this many. */
-  private static final int MEMORY_DIVISOR = 4;
-
   /** An open mostly waits for busy event loops, and transfers little. */
   private static final int MAX_CONCURRENT_OPENS = 64;
 
@@ -51,7 +48,12 @@ final class StorePrefetcher {
 
   private void startOpen(Range range) {
     long byteCount = getCheckpointBytes(range);
-    if (sessionPool.getUsedBytes() + byteCount > sessionPool.getLimitBytes() / MEMORY_DIVISOR) {
+    // A loan lowers the pool's limit just when a recovery starts, so the capacity decides.
+    long maxBytes =
+        Math.min(
+            sessionPool.getCapacityBytes() / ReplayMemoryLoan.SESSION_DIVISOR,
+            sessionPool.getLimitBytes() / 2);
+    if (sessionPool.getUsedBytes() + byteCount > maxBytes) {
       permits.passPermit(range);
       return;
     }

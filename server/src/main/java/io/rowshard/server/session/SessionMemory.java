@@ -198,7 +198,7 @@ public final class SessionMemory {
     boolean areOutcomesWithinLimit = evictUntil(() -> outcomeBytes <= getMaxOutcomeBytes());
     for (Reservation reservation : List.copyOf(waitingReservations)) {
       // One restore at a time may exceed the pool, so that new sessions cannot starve it.
-      if (reservation.sizeBytes <= Math.max(0, pool.getFreeBytes())
+      if (reservation.fitsFreeMemory()
           || (grantedReservationCount == 0
               && (evictUntilFree(reservation.sizeBytes)
                   || (areOutcomesWithinLimit && evictUntilFree(0))))) {
@@ -325,6 +325,17 @@ public final class SessionMemory {
     private Reservation(long sizeBytes, Runnable onGranted) {
       this.sizeBytes = sizeBytes;
       this.onGranted = onGranted;
+    }
+
+    /** Grants it during this call if it fits. The poll would wait for an iteration of the loop. */
+    public void grantIfFree() {
+      if (fitsFreeMemory()) {
+        grant();
+      }
+    }
+
+    private boolean fitsFreeMemory() {
+      return sizeBytes <= Math.max(0, pool.getFreeBytes());
     }
 
     private void grant() {

@@ -280,6 +280,16 @@ final class RangeOpenerTest {
   }
 
   @Test
+  void loanToTheReplayPoolLeavesTheMemoryForOpensDuringTheRead() {
+    sessionPool.setLentBytes(sessionPool.getCapacityBytes() * 2 / 5);
+
+    Range small = recoverRangeWithCheckpoint(1, sessionPool.getCapacityBytes() / 4);
+    recoverRangeWithCheckpoint(2, 1);
+
+    assertThat(openedRanges).containsExactly(small);
+  }
+
+  @Test
   void failedReadClosesThePrefetchedStore() {
     recoverRangeWithCheckpoint(1, 1_000);
     assertThat(sessionPool.getUsedBytes()).isEqualTo(1_000);
