@@ -150,3 +150,40 @@ Storing a manifest's changes instead of the whole record would give the headroom
 
 `bin/rowshard-simulate fleet --servers 1000 --ranges 30000 --clients 2000` fits in a heap of 10 GB. After a rack's loss, its affected rows waited at most 1.6 s, and others 255 ms.
 That run was stopped after this phase. With 200,000 ranges and 20,000 clients the simulation needs about 31 GB, and was not run.
+
+## A standby that keeps all metadata current
+
+The earlier figure of 0.42 cores was checked against the real server. Its heartbeat rate is right, and referrals do not occur in the steady phase. But the model understated the load in two ways:
+
+- Its logs had one constant segment. A real log commits a manifest of dozens of segments and commit marks each second, and the model now does too.
+- Its steady phase began after a fixed time. On a busy machine the loop then still worked on the fill, and got only the scheduler's share of a core: at 300 servers it showed 0.28 cores while commits waited for 30 s.
+  The phase now waits for the fill. **A figure for the loop is valid only beside a full rate of commits.**
+
+Model servers still send no load reports, and on 300 machines the real loop used 0.57 cores, much of it for their network.
+
+| Step of a failover | CPU seconds before, on the shared machine | Change |
+|---|---|---|
+| Verification at the election's start | 0.5 | None |
+| Building `Metadata`, and again if any record had changed | 1.3 | A standby applies the changed records once a second |
+| Verification at the term's start | 0.4 | It hashes only the arrays that the first one did not |
+
+The objection to a current standby had been a second path for every change. `RecordLoader` avoids it: a full load is the update from no records. Its reads take no lock, so they mix versions, and the replay of a leader's fuzzy snapshot even makes
+entries regress. Each record therefore counts by itself. A reference to a missing record, or any change of a table, discards the `Metadata`, and the next refresh builds it again. Only routes can interfere with each other, so a term checks their count.
+A lock around each read was rejected, because it does not exclude the fuzzy snapshot. A standby now needs as much heap as the active coordinator, which its `memory` always had to allow.
+
+A commit of a log also processes only the segments that differ. One run of `benchmark/probes/coordinator-load --rounds 3` at `26298ae7`, on 32 idle cores:
+
+| Round | 1 | 2 | 3 |
+|---|---|---|---|
+| SIGKILL until a successor is active, s (target 2) | 1.60 | 1.50 | 1.52 |
+| Of that, loading `Metadata`, s | 0.15 | 0.20 | 0.17 |
+| Longest commit in that failover, s | 3.4 | 3.1 | 4.3 |
+| The loop before it, cores (target 0.5) | 0.47 | **0.51** | **0.54** |
+
+Outside the failovers all 1,000 commits a second were served, with a median of 27 to 109 ms. No running server was evicted. One server's ranges reopened in 1.0 s, and those of 100 servers in 9.7 s.
+The earlier code was not run on that machine, so the fall from 5.5 s includes the machine's part, and no change's own gain was measured.
+
+**The loop is at its target, not below it.** In a profile of 300 servers, comparing and validating file lists took 27% of it, heartbeats 14%, the tick 10% and the reflective search for unknown fields 7%.
+A commit that carried a manifest's changes instead of the whole manifest would remove most of the first, and needs a new format.
+
+The simulation of 1,000 servers, 200,000 ranges and 20,000 clients in three tables exhausted a heap of 31 GB before its first fault, because each client holds 67,000 routes.
