@@ -112,9 +112,29 @@ This is async-profiler on one of three servers, for 45 s at 20,000 rows/s with a
 A third of the serving was the growth of each page's array. Allocating it once lowered the serving from 3.1 to 2.2% of all samples, in one profile each. **The target of 10% is still missed**, because the second copy alone costs about 11%.
 Only a change of the format removes that: [retaining the flushed runs](change-streams.md#options), or one file for the journals of several ranges.
 
+## Two sites on virtual machines
+
+`benchmark/machines/run-standby` ran commit 4d946bec with three servers in each site, a round trip of 80 ms, and 20,000 rows/s. The hosts were shared, which shows in the writes' p99.
+
+| Run | Standby | Lag p50, p99 (target: 2 s) | Rows per CPU second | Writes' p99 |
+|---|---|---|---|---|
+| 0, with cold JVMs | yes | 1,371, **2,941** ms | 13,605 | 20 ms |
+| 1 | no | | 20,365 | 16 ms |
+| 2 | yes | 1,498, **2,292** ms | 13,752 | 257 ms |
+| 3 | no | | 14,250 | 81 ms |
+| 4 | yes | 1,507, **4,126** ms | 11,133 | 369 ms |
+| 5 | no | | 14,089 | 264 ms |
+| 6 | yes | 1,389, 1,751 ms | 15,810 | 45 ms |
+
+The pairs cost the primary **48, 28** and -11%, so the hosts' noise is as large as the effect. The two quiet warm runs, 1 and 6, give **29%**. They were not profiled. Change files and uncompressed pages add about as many bytes as the logs and runs send,
+and the network is dearer there than on loopback.
+
+The coordinator used to ask the owners for their progress at the end of one round, and read the answers 500 ms later in the next. It now asks 100 ms before the round. In one simultaneous pair on loopback at 1,500 rows/s,
+the lag fell from 1,207 to 818 ms at p50, and from 1,536 to 1,109 ms at p99. The runs above precede that change.
+
 ## What remains
 
-- **Checks:** 5,000 seeds of `--standby`; a few hundred have passed with wrong clocks, verifications and rejoins. Its table has no time to live.
+- **Checks:** 5,000 seeds of `--standby`; 480 have passed with verifications and rejoins, 130 of them with wrong clocks. Its table has no time to live.
 - **Scale:** nothing has run above seven servers. Each server of the standby holds the primary's routes as objects (`SourceRoutes`), and `StandbyProgress.summarize` visits all ranges at each tick of the coordinator, for the gauges. Run `FleetLoad` with a standby.
 - **`promote --allow-incomplete`:** it should give the ranges that are being copied a `LossBound`, so that replays are refused there. `replication delete --force` does not.
 - The gateway lacks `waitUntilStandbyApplied`, and `rowshard status` does not list replications.

@@ -33,6 +33,9 @@ final class ReplicationLink {
   /** No side takes writes during a change of roles, so each of its steps is polled faster. */
   private static final long TRANSITION_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+  /** The owners are asked this long before the round that uses their answers. */
+  private static final long PROGRESS_LEAD_NANOS = MILLISECONDS.toNanos(100);
+
   /** A switchover needs a standby that is this current, and is aborted after twice as long. */
   private static final long MAX_SWITCH_LAG_MILLIS = 10_000;
 
@@ -57,6 +60,7 @@ final class ReplicationLink {
   private boolean isPeerFenced;
   private boolean isReadingPeer;
   private long nextRoundNanos;
+  private boolean hasAskedOwners;
   private boolean isClosed;
 
   // These belong to the present role.
@@ -102,9 +106,24 @@ final class ReplicationLink {
   /** Call this at each tick. */
   void runDueRound() {
     long nowNanos = context.loop().getMonotonicNanos();
-    if (nowNanos < nextRoundNanos) {
-      return;
+    askOwnersIfDue(nowNanos);
+    if (nowNanos >= nextRoundNanos) {
+      runRound(nowNanos);
+      hasAskedOwners = false;
+      askOwnersIfDue(nowNanos);
     }
+  }
+
+  private void askOwnersIfDue(long nowNanos) {
+    if (!hasAskedOwners
+        && nowNanos >= nextRoundNanos - PROGRESS_LEAD_NANOS
+        && ReplicationRoles.isStandby(table.getInfo())) {
+      hasAskedOwners = true;
+      progress.askOwners();
+    }
+  }
+
+  private void runRound(long nowNanos) {
     boolean isInTransition =
         ReplicationRoles.hasRole(table.getInfo(), Role.SWITCHING, Role.PROMOTING, Role.DRAINING);
     nextRoundNanos = nowNanos + (isInTransition ? TRANSITION_INTERVAL_NANOS : ROUND_INTERVAL_NANOS);
@@ -299,9 +318,6 @@ final class ReplicationLink {
       advanceSwitchover(summary);
     } else if (role == Role.PROMOTING) {
       advancePromotion(summary);
-    }
-    if (ReplicationRoles.isStandby(table.getInfo())) {
-      progress.askOwners();
     }
   }
 
