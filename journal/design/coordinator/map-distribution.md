@@ -57,6 +57,10 @@ and their clients got the map no earlier. Each batch took 0.5 to 1.1 s, and ever
 The second change matters because the next batch starts before the servers of the previous one have watched again. Their watches then found the first opens among the uncommitted changes.
 The model's peers answer at once, so on machines each of the two or three rounds adds its round trips. Neither change alters a message.
 
+The first version took a deferred response for a merely delayed one, which was wrong. Responses to commits overtake it, so it could list a range that the server had meanwhile split, merged or moved. If the list had the range's record, the server
+created the range again in its old epoch, where it accepts puts before the open. The coordinator now builds a new response once any assignment of the log has ended, and `ModelServer` rejects such a list in every test.
+It also builds a new one after a failed fetch, because the last page from a newer peer can end at exactly the deferred version.
+
 | Rejected by reasoning | Why |
 |---|---|
 | Assignments without the map | An owner could miss a table's change, and clients would still wait for the map. |

@@ -1,16 +1,19 @@
 package io.rowshard.coordinator;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.stream.Collectors.toMap;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.rowshard.protocol.proto.RangeRecord;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,10 +37,7 @@ class MapReferralTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 300, 600, 900})
   void assignmentsWaitForNoCommitAfterTheEvictions(int waveGapMillis) {
-    Map<String, ModelServer> serversByAddress =
-        cluster.servers.stream().collect(toMap(ModelServer::getAddress, server -> server));
-    cluster.servers.forEach(
-        server -> server.peerMapVersions = peer -> serversByAddress.get(peer).getMapVersion());
+    cluster.servers.forEach(server -> server.peerMapVersions = this::getPeerMapVersion);
     cluster.runForSeconds(15);
     cluster.store.nanosPerWrite = MICROSECONDS.toNanos(300);
 
@@ -68,6 +68,47 @@ class MapReferralTest {
       assertThat(server.getRanges().stream().map(RangeRecord::getRangeId).sorted())
           .isEqualTo(rangeIdsByLogId.get(server.getLogId()).stream().sorted().toList());
     }
+  }
+
+  /** A real server would open the range again, and acknowledge puts that no later owner replays. */
+  @Test
+  void assignmentsListNoRangeThatWasSplitDuringTheFetchOfTheMap() {
+    Set<Long> splitRangeIds = new HashSet<>();
+    cluster.servers.forEach(server -> server.peerMapVersions = this::getPeerMapVersion);
+    cluster.runForSeconds(15);
+    for (ModelServer server : survivors) {
+      RangeRecord range = server.getRanges().iterator().next();
+      server.peerFetchNanos = MILLISECONDS.toNanos(200);
+      server.peerMapVersions =
+          peer -> {
+            if (splitRangeIds.add(range.getRangeId())) {
+              server.splitRange(range, range.getStartKey().concat(ByteString.copyFromUtf8("a")));
+            }
+            return getPeerMapVersion(peer);
+          };
+    }
+
+    pauseLastRack();
+    cluster.runForSeconds(10);
+
+    assertThat(splitRangeIds).hasSizeGreaterThan(SURVIVOR_COUNT / 4);
+    assertThat(survivors.stream().flatMap(server -> server.getRanges().stream()))
+        .extracting(RangeRecord::getRangeId)
+        .doesNotContainAnyElementsOf(splitRangeIds)
+        .hasSize(200 * SERVER_COUNT + splitRangeIds.size());
+  }
+
+  private long getPeerMapVersion(String address) {
+    return cluster.servers.stream()
+        .filter(server -> server.getAddress().equals(address))
+        .findFirst()
+        .orElseThrow()
+        .getMapVersion();
+  }
+
+  private void pauseLastRack() {
+    IntStream.range(SURVIVOR_COUNT, SERVER_COUNT)
+        .forEach(index -> cluster.getServerProcess(index).pause());
   }
 
   private boolean isLive(int serverIndex) {

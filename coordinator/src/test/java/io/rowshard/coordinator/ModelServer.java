@@ -3,6 +3,7 @@ package io.rowshard.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.FileIds;
@@ -46,6 +47,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,6 +88,8 @@ public final class ModelServer {
   /** If not null, stands for a fetch of the map from a peer's address, and returns its version. */
   ToLongFunction<String> peerMapVersions;
 
+  long peerFetchNanos;
+
   /** Applies from the next registration on. */
   String rack = "";
 
@@ -103,6 +107,7 @@ public final class ModelServer {
   private final Network.Listener listener;
   private final Map<Long, RangeRecord> ranges = new TreeMap<>();
   private final Map<Long, RangeUpdate> pendingUpdates = new LinkedHashMap<>();
+  private final Map<Long, Integer> releasedEpochsByRangeId = new HashMap<>();
   private RegisterResponse registration = RegisterResponse.getDefaultInstance();
   private LogManifest pendingLog;
   private volatile long mapVersion;
@@ -275,6 +280,8 @@ public final class ModelServer {
           } else if (response.hasAssignments()) {
             applyAssignments(response.getAssignments());
             watchAssignments(response.getAssignments().getTag());
+          } else if (peerFetchNanos > 0 && !response.getMapSource().isEmpty()) {
+            loop.schedule(peerFetchNanos, () -> watchAssignments(tag));
           } else {
             watchAssignments(tag);
           }
@@ -296,6 +303,9 @@ public final class ModelServer {
     Set<Long> assignedIds = new HashSet<>();
     for (Assignment assignment : list.getAssignmentsList()) {
       assignedIds.add(assignment.getRangeId());
+      assertThat(assignment.getEpoch())
+          .as("the listed epoch of range %d, which was released", assignment.getRangeId())
+          .isGreaterThan(releasedEpochsByRangeId.getOrDefault(assignment.getRangeId(), 0));
       RangeRecord record = ranges.get(assignment.getRangeId());
       if (record == null || record.getEpoch() != assignment.getEpoch()) {
         record = assignment.getRecord();
@@ -330,6 +340,13 @@ public final class ModelServer {
   /** Opens a range that was assigned while {@link #opensRanges} was false. */
   void openRange(RangeRecord record) {
     queueUpdate(record, RangeUpdate.newBuilder());
+    sendCommit();
+  }
+
+  /** Splits a range without a request of the coordinator, as a busy range's owner does. */
+  void splitRange(RangeRecord record, ByteString splitKey) {
+    queueUpdate(
+        record, RangeUpdate.newBuilder().setKind(RangeUpdate.Kind.RELEASE).addSplitKeys(splitKey));
     sendCommit();
   }
 
@@ -440,6 +457,10 @@ public final class ModelServer {
         response -> {
           commitLatencyListener.accept(loop.getMonotonicNanos() - startNanos);
           recordVersion(response.getMetadataVersion());
+          request.getRangesList().stream()
+              .filter(update -> update.getKind() == RangeUpdate.Kind.RELEASE)
+              .forEach(
+                  update -> releasedEpochsByRangeId.put(update.getRangeId(), update.getEpoch()));
           committing = false;
           sendCommit();
         });

@@ -20,6 +20,9 @@ public final class Log {
    */
   public OptionalLong assignmentHash = OptionalLong.empty();
 
+  /** Increases whenever one of {@link #ranges} is deleted or gets a new epoch. */
+  public long endedAssignmentCount;
+
   public int openingRangeCount;
 
   /** Those of the opening ranges that belong to snapshots. */
@@ -49,6 +52,11 @@ public final class Log {
     this.id = record.getLogId();
     this.server = server;
     this.record = record;
+  }
+
+  void removeRange(Range range) {
+    ranges.remove(range);
+    endedAssignmentCount++;
   }
 
   /** Returns whether no request that starts now can be answered according to an older map. */

@@ -42,10 +42,11 @@ public final class WatchService {
   /**
    * A complete response without its page, which the server first fetches from a peer. A new
    * response would wait for all changes since, and during a rack's failover each commit takes up to
-   * a second. To the server it is only a delayed response, because any other one discards it.
+   * a second. Any other response to a watch discards it, but those to commits can precede it.
    */
   private static final class DeferredResponse {
     final long mapVersion;
+    final long endedAssignmentCount;
 
     /** The fields that every response has. */
     final WatchResponse.Builder header;
@@ -56,8 +57,9 @@ public final class WatchService {
     boolean isCommitted;
 
     DeferredResponse(
-        long mapVersion, WatchResponse.Builder header, @Nullable ByteString assignments) {
+        Log log, long mapVersion, WatchResponse.Builder header, @Nullable ByteString assignments) {
       this.mapVersion = mapVersion;
+      this.endedAssignmentCount = log.endedAssignmentCount;
       this.header = header;
       this.assignments = assignments;
     }
@@ -198,7 +200,7 @@ public final class WatchService {
       return true;
     }
     DeferredResponse deferred = deferredResponses.get(log);
-    if (deferred != null && !expired && isUsable(deferred, request)) {
+    if (deferred != null && !expired && isUsable(deferred, log, request)) {
       return !deferred.isCommitted || tryAdvanceDeferredResponse(log, watch, deferred);
     }
     deferredResponses.remove(log);
@@ -234,7 +236,7 @@ public final class WatchService {
       return false;
     }
     DeferredResponse deferred =
-        new DeferredResponse(mapVersion, header, encodeAssignments(log, request));
+        new DeferredResponse(log, mapVersion, header, encodeAssignments(log, request));
     deferredResponses.put(log, deferred);
     committer.runAfterCommit(
         () -> {
@@ -245,12 +247,17 @@ public final class WatchService {
     return true;
   }
 
-  /** The last page must be at least as recent as the source of every earlier one. */
-  private boolean isUsable(DeferredResponse deferred, WatchRequest request) {
-    return request.getMapVersion() == deferred.mapVersion
-        || (request.getMapVersion() < deferred.mapVersion
-            && request.getAcceptsReferral()
-            && distributor.isAvailableFromPeers(deferred.mapVersion));
+  /**
+   * The list must name no range that the server has released since, which it would open again. And
+   * the last page must be at least as recent as the source of every earlier one, whose version is
+   * unknown after a failed fetch.
+   */
+  private boolean isUsable(DeferredResponse deferred, Log log, WatchRequest request) {
+    return deferred.endedAssignmentCount == log.endedAssignmentCount
+        && request.getAcceptsReferral()
+        && (request.getMapVersion() == deferred.mapVersion
+            || (request.getMapVersion() < deferred.mapVersion
+                && distributor.isAvailableFromPeers(deferred.mapVersion)));
   }
 
   /** Sends a referral or, once the server has its map, the response itself. */
