@@ -223,9 +223,11 @@ public final class CreditPool {
    *     soon, so this includes any backlog of the log.
    */
   public void finishRequest(Request request, long queueNanos) {
-    double schedulerLoad =
-        (double) Math.max(0, queueNanos - request.intakeWaitNanos) / TARGET_QUEUE_NANOS;
-    double intakeLoad = (double) request.intakeWaitNanos / TARGET_INTAKE_WAIT_NANOS;
+    // Larger credits would bypass the intake queue, and wait in the scheduler beyond its timeout.
+    long intakeNanos =
+        getShareBytes(request.tenant) <= MIN_CREDIT_BYTES ? request.intakeWaitNanos : 0;
+    double schedulerLoad = (double) Math.max(0, queueNanos - intakeNanos) / TARGET_QUEUE_NANOS;
+    double intakeLoad = (double) intakeNanos / TARGET_INTAKE_WAIT_NANOS;
     double gain = Math.max(-0.5, 1 - schedulerLoad - intakeLoad);
     // A request within its window shows no need for a higher limit. A small one does not lower it
     // either, or the few slow ones among thousands would hold it at its minimum.

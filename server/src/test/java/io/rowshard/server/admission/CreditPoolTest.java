@@ -81,6 +81,23 @@ final class CreditPoolTest {
   }
 
   @Test
+  void longWaitsInTheIntakeQueueDoNotEnlargeCreditsBeyondIt() {
+    LongStream.range(0, 400).forEach(index -> addWaiter(1 << 20, index));
+    runSteps();
+
+    for (int index = 0; index < 5_000; index++) {
+      Grant grant = grants.get(index);
+      CreditPool.Request request = pool.startRequest(grant.client(), grant.byteCount());
+      request.intakeWaitNanos = 2 * TARGET_QUEUE_NANOS;
+      pool.finishRequest(request, request.intakeWaitNanos);
+      addWaiter(grant.client(), 1 << 20, 400 + index);
+      runSteps();
+    }
+
+    assertThat(grants).allMatch(grant -> grant.byteCount() <= IntakeQueue.MAX_REQUEST_BYTES);
+  }
+
+  @Test
   void largeBacklogsDoNotWaitForEachOthersCredits() {
     LongStream.range(0, 40).forEach(index -> addWaiter(2_200_000, index));
 
