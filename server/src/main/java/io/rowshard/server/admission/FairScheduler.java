@@ -134,8 +134,10 @@ public final class FairScheduler {
   }
 
   private void runSlice(long lengthNanos) {
-    sliceFactor = lengthNanos / sliceNanos;
-    usedSliceNanos = sliceNanos - lengthNanos;
+    // A backlog of the intake queue slows its own arrivals, and longer slices would only delay
+    // reads.
+    sliceFactor = intake.hasRequests() ? 1 : lengthNanos / sliceNanos;
+    usedSliceNanos = sliceNanos - sliceFactor * sliceNanos;
     while (true) {
       boolean canRunSparse = !sparseFlows.isEmpty() && capacity.permitsStep(true);
       boolean canRunBulk = !bulkFlows.isEmpty() && capacity.permitsStep(false);
