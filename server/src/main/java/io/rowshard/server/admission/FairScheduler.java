@@ -134,10 +134,8 @@ public final class FairScheduler {
   }
 
   private void runSlice(long lengthNanos) {
-    // A backlog of the intake queue slows its own arrivals, and longer slices would only delay
-    // reads.
-    sliceFactor = intake.hasRequests() ? 1 : lengthNanos / sliceNanos;
-    usedSliceNanos = sliceNanos - sliceFactor * sliceNanos;
+    sliceFactor = lengthNanos / sliceNanos;
+    usedSliceNanos = sliceNanos - lengthNanos;
     while (true) {
       boolean canRunSparse = !sparseFlows.isEmpty() && capacity.permitsStep(true);
       boolean canRunBulk = !bulkFlows.isEmpty() && capacity.permitsStep(false);

@@ -89,7 +89,6 @@ final class IntakeQueueTest {
   void backlogStartsInSlicesAndReleasesItsMemory() {
     queueRequests(BURST_TABLE_ID, 100, 1_000);
     assertThat(budget.requests().getUsedBytes()).isGreaterThan(100 * 1_000);
-    loop.spendTime(20 * SLICE_NANOS); // A long iteration does not extend the slice.
 
     simulation.runUntil(() -> !startedTableIds.isEmpty());
     assertThat(startedTableIds).hasSize((int) (SLICE_NANOS / REQUEST_NANOS));
