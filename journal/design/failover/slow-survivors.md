@@ -72,6 +72,8 @@ That test prefers even counts, because its delays are short and independent of t
 
 ## What remains
 
+[A saturated server](../server/overload.md) has since examined points 2 to 4.
+
 1. A server that had only shed load, like node18, still took two shares. Its [CPU pressure](cpu-pressure.md) now limits its share.
 2. Why single gets waited 17 s on node11, whose counters waited at most 5.7 s, is not known. A get that is refused joins the end of the queue again, which would give such a tail. The reproduction did not show it on main.
 3. node11's datagram thread was almost idle from second 101 to 104, and its TCP relay was busier. Clients repeat a late datagram on TCP, which costs a saturated server more.

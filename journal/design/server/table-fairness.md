@@ -80,3 +80,16 @@ With a core for each server, the burst offered 150,000 rows/s.
 
 **The target of 100 ms is still missed.** Writers gain, and the dashboard loses. Its reads are in no queue of writes: they wait for cores.
 On two cores the loop ran for 23% of the time and was runnable without a core for 75%, and a relay for about 55%. A cold read needs several iterations of its owner's loop, a disk thread, both followers and the relay twice.
+
+Two more changes ran as simultaneous pairs on two cores of a busy machine, each beside the commit before them.
+
+| Change | Refused rows a second | Loop lag, ms | Dashboard p50 and p99, ms | Burst, thousand rows/s |
+|---|---|---|---|---|
+| Waits in the intake queue raise the credits' limit only while credits are small enough to use that queue (`4374866e`, kept) | 2,486 → 216 | 71 → 32 | 212 and 1,114 → 260 and 1,287 | 60 → 63 |
+| That, and write slices that do not grow while the queue has a backlog (`ec5b2bd9`, removed) | 1,788 → 584 | 65 → 20 | 323 and 1,351 → 105 and 440 | 60 → 50 |
+| The same, with exchanged cores | 4,094 → 0 | 75 → 18 | 331 and 1,298 → 93 and 420 | 55 → 42 |
+
+Short slices thus cut the dashboard's p99 to a third, but cost the burst a fifth of its rate, and once stalled it for 9.9 s. They would also leave writes 4 ms of each iteration beside a recovery, whose slices still grow.
+No run on separate machines could test that, so they were removed. They are the next thing to try, with a limit on all slices of one iteration together.
+
+The simulator's test cannot gain from either change, because it charges a request's cost on receipt, before any queue.
