@@ -287,8 +287,9 @@ public final class RowshardClient implements AutoCloseable {
    * takes about two seconds. A worker that calls {@link #flush} and then this before each
    * checkpoint can replay from that checkpoint after a promotion. It needs the grant {@code write}.
    *
-   * @throws RowshardException with {@code TIMEOUT} after the delivery timeout, or {@code
-   *     INVALID_ARGUMENT} unless the table is a primary
+   * @throws RowshardException with {@code TIMEOUT} after the delivery timeout, {@code
+   *     INVALID_ARGUMENT} unless the table is a primary, or {@code TABLE_NOT_FOUND} if it has been
+   *     dropped or replaced, as by a rejoin, since this client's first such call
    */
   public void waitUntilStandbyApplied(String table) {
     Blocking.await(core.getAdmin().getReplications().waitUntilStandbyApplied(table));

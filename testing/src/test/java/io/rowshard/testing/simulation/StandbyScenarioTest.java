@@ -135,6 +135,34 @@ class StandbyScenarioTest {
     assertThat(readStandbyValue()).isEqualTo("checkpointed");
   }
 
+  /** The table has its name and its role again, but not the write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitConfirmsNoLostWriteAfterARejoinAndASwitchover(boolean isWaitRepeated) {
+    createStandby();
+    ClientCore writer = primary.addClient("writer", Scenario.DELIVERY_TIMEOUT);
+    AsyncReplications waits = writer.getAdmin().getReplications();
+    partitionSites();
+    simulation.await(writer.write(createPut("unreplicated")));
+    simulation.await(promoteStandby(/* force= */ true));
+    if (isWaitRepeated) {
+      assertFailure(waits.waitUntilStandbyApplied(TABLE), "exceeded");
+    }
+    primary.network.heal();
+    simulation.runFor(Duration.ofSeconds(10));
+    AsyncReplications former = primary.getAdmin().getReplications();
+    simulation.await(former.rejoinReplication(TABLE));
+    simulation.runFor(Duration.ofSeconds(10));
+    simulation.await(former.promoteStandby(TABLE, /* force= */ false));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(readStandbyValue()).isEqualTo("first");
+    assertFailure(waits.waitUntilStandbyApplied(TABLE), "has been replaced");
+    assertFailure(waits.waitUntilStandbyApplied(TABLE), "has been replaced");
+    ClientCore restarted = primary.addClient("restarted", Scenario.DELIVERY_TIMEOUT);
+    simulation.await(restarted.getAdmin().getReplications().waitUntilStandbyApplied(TABLE));
+  }
+
   @Test
   void positionOfALostFutureConfirmsNoWrite() {
     createStandby();
@@ -468,6 +496,28 @@ class StandbyScenarioTest {
     assertThat(readStandbyValue()).isEqualTo("first");
   }
 
+  /** The clocks of only one cluster are ahead at any time. */
+  @ParameterizedTest
+  @CsvSource({"10, true", "10, false", "60, true", "60, false"})
+  void lossWindowCoversWritesAfterEachClusterHadFastClocksInTurn(
+      int offsetMinutes, boolean isCorrectedByRestart) {
+    createStandby();
+    Duration offset = Duration.ofMinutes(offsetMinutes);
+    for (SimulatedCluster site : List.of(primary.cluster, cluster)) {
+      restartWithClockOffset(site, offset);
+      if (isCorrectedByRestart) {
+        restartWithClockOffset(site, offset.negated());
+      } else {
+        stepClocks(site, offset.negated());
+      }
+    }
+    partitionSites();
+    Instant partitioned = Instant.ofEpochMilli(primary.observerProcess.getWallClockMillis());
+
+    assertThat(simulation.await(promoteStandby(/* force= */ true)).lossWindowStart().orElseThrow())
+        .isBeforeOrEqualTo(partitioned);
+  }
+
   @Test
   void lossWindowCoversWritesAfterASwitchoverToFastClocks() {
     restartWithClockOffset(cluster, Duration.ofMinutes(10));
@@ -722,6 +772,43 @@ class StandbyScenarioTest {
         .singleElement()
         .returns(snapshot, SnapshotDescription::name);
     assertThat(primary.readText("value")).isEqualTo("first");
+  }
+
+  /** Two clients rejoin at once, and the whole cluster loses power meanwhile. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 6, 10, 20, 40, 80, 150, 300, 600, 1_200})
+  void rejoinKeepsUnreplicatedWritesThroughAPowerCut(int delayMillis) {
+    createStandby();
+    partitionSites();
+    primary.save(createPut("unreplicated"));
+    simulation.await(promoteStandby(/* force= */ true));
+    primary.network.heal();
+    simulation.runFor(Duration.ofSeconds(10));
+    for (String host : List.of("first-admin", "second-admin")) {
+      ClientCore caller = primary.addClient(host, Scenario.DELIVERY_TIMEOUT);
+      var unused = caller.getAdmin().getReplications().rejoinReplication(TABLE);
+    }
+    simulation.runFor(Duration.ofMillis(delayMillis));
+    primary.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    simulation.findMachine("first-admin").cutPower();
+    primary.cluster.getNodes().forEach(Node::start);
+    simulation.runFor(Duration.ofMinutes(2));
+    AsyncAdmin former = primary.getAdmin();
+    simulation.await(
+        former
+            .getReplications()
+            .rejoinReplication(TABLE)
+            .handle((snapshot, failure) -> former)
+            .thenCompose(
+                unused -> former.getReplications().createReplication(TABLE, getAddress(cluster)))
+            .exceptionally(failure -> null));
+
+    assertThat(primary.readText("value")).isEqualTo("first");
+    List<SnapshotDescription> snapshots = simulation.await(former.listSnapshots());
+    assertThat(snapshots).hasSize(1);
+    simulation.await(former.restoreSnapshot(snapshots.get(0).name(), TABLE, "lost"));
+    assertThat(simulation.await(primary.observer.get("lost", KEY)).orElseThrow().getValue("value"))
+        .isEqualTo(toBytes("unreplicated"));
   }
 
   @Test

@@ -25,7 +25,9 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.runtime.Address;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -45,6 +47,12 @@ public final class AsyncReplications {
   private final CommandRunner runner;
   private final Supplier<Cluster> cluster;
   private final ServerCalls serverCalls;
+
+  /**
+   * The table that each name denoted at its first wait. After a rejoin and a switchover, the name
+   * denotes a primary without the writes of the loss window. Confined to the event loop.
+   */
+  private final Map<String, Integer> awaitedTableIds = new HashMap<>();
 
   AsyncReplications(AsyncAdmin admin, Supplier<Cluster> cluster, ServerCalls serverCalls) {
     this.admin = admin;
@@ -75,11 +83,23 @@ public final class AsyncReplications {
         askServer(operation);
         return;
       }
+      TableInfo cached = cluster.get().cache().getTable(table);
+      if (cached != null) {
+        awaitedTableIds.putIfAbsent(table, cached.getTableId());
+      }
       operation.refreshTables(
           () -> {
             TableInfo info = cluster.get().cache().getTable(table);
             if (info == null) {
               operation.fail(ErrorCode.TABLE_NOT_FOUND, "the table does not exist");
+              return;
+            }
+            int awaitedTableId = awaitedTableIds.computeIfAbsent(table, name -> info.getTableId());
+            if (awaitedTableId != info.getTableId()) {
+              operation.fail(
+                  ErrorCode.TABLE_NOT_FOUND,
+                  "table_id=%d has been replaced by table_id=%d, which may lack this client's writes; replay from the last checkpoint with a new client"
+                      .formatted(awaitedTableId, info.getTableId()));
             } else {
               tableId = info.getTableId();
               askServer(operation);
