@@ -74,3 +74,24 @@ bars the held one. One fault that does both exposes it in 7 of 15. The new check
 ## Cost
 
 After a restart of all servers, no range opens without a majority of the servers' machines. A guessed time would write timestamps and session floors that last.
+
+## Rules and figures of release 0.3.0
+
+### The vote
+
+The active coordinator samples the wall clock of every node. Each `machine` has one vote, and it counts even while it is down, until it is decommissioned or declared lost.
+A quorum is a majority of all machines that also includes a majority of the servers' machines. The vote yields a lower and an upper bound, and the true time lies between them as long as only a minority of the clocks is wrong.
+
+### Timestamps and deadlines
+
+Each server advances the cluster time with its monotonic clock, and heartbeats keep it at the quorum's time. A server that starts opens no range until it has received that time.
+A new cell gets its server's wall clock as its timestamp if that is within the vote's bounds, and otherwise the lower bound.
+
+### Expiry
+
+Cells expire by a separate *expiry time*, which the coordinator commits to the metadata every 0.5 s. While the clocks have no quorum, the coordinator's monotonic clock advances it.
+
+A server never advances the expiry time by itself. If it did, a range could move to a server with an earlier time, and expired cells would reappear.
+So while no coordinator is active, a server cannot decide on a cell that is over 1 s past its time to live. It refuses a request that meets such a cell, and the client retries.
+
+Snapshots, purges, and changes of a table's time to live or key retention wait until the active coordinator knows the time.

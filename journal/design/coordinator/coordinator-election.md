@@ -99,3 +99,15 @@ Three faults of the first version:
 With packets dropped in one direction, a standby still receives pings, so the leader's 2.5 s apply first.
 
 Not covered: a leader that reaches its standbys but no server keeps its term.
+
+## Rules and figures of release 0.3.0
+
+A standby coordinator starts an election when the leader disconnects or is silent for 0.75 s. A leader also resigns by itself when it can no longer do its job:
+
+- It has had no quorum for 2.5 s.
+- Its disk is 2.5 s behind those of both other coordinators, and they reach each other.
+- For about 10 s, more servers reach another coordinator than reach the leader.
+- Most servers do not answer its calls, and either they answer another coordinator or no coordinator answers the leader.
+
+After the election, a coordinator with an old, empty or damaged directory copies the leader's state, and counts as missing until it has stored that copy.
+It must copy again if the changes that wait to be sent to it exceed an eighth of the leader's heap, or 128 MiB.

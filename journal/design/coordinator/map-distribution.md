@@ -104,3 +104,10 @@ The loss of 100 of 300 servers moves 20,000 routes. At about 30 bytes each, the 
 That is 20 MB for the rack, and the burst is now 32 MiB. `RackLossMapScenarioTest` has the same ratio on 30 servers, and requires that no server is referred. At 1,000 servers about 100 get the update directly, instead of 4.
 
 In the next run on 300 machines, the median fence of each wave of evictions started within 0.4 s of the wave's first. That run also had deferred responses and the priority of failovers' commits, so it does not show this change's own gain.
+
+## Rules and figures of release 0.3.0
+
+| `Heartbeat` | Health and load, every 250 ms. Each is sent three times in a cluster of up to 200 servers, and twice in one of up to 300. |
+
+Every server holds the whole map. Moves and splits reach uninvolved servers in at most 4,000 updates a second in all, so at 1,000 servers up to 250 ms late. A moved route takes five bytes. Beyond 32 MiB of updates and then 8 MiB/s, as after a restart, the coordinator refers servers to a peer that has them.
+A new client asks a bootstrap server only for the servers and tables. It gets the routes of a large map from a random server, or from the bootstrap server if that one is silent for about 400 ms.

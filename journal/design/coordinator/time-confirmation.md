@@ -53,3 +53,18 @@ The other six each have one reader that no other value can serve: the two bounds
 - A purge can still [wait for a deadline](../../bugs/open/purge-hangs-after-clock-correction.md) that fast clocks have set.
 
 **Tests.** `TimeConfirmationScenarioTest`, `AcceptedClockStepScenarioTest`, `RandomTimeGapScenarioTest`, and `UpgradeTest` on real processes.
+
+## Rules and figures of release 0.3.0
+
+If all nodes stop on Monday and their clocks show Friday when they start, no node can tell whether four days have passed or the clocks are wrong. Expiry cannot be undone, so it waits for an operator.
+
+The *confirmed time* is the last time that expiry has accepted, plus what running nodes have measured since. The amount by which the clocks are past it is a *gap*.
+Expiry crosses a gap only when an operator [confirms the time](../../../docs/operations/failures.md#unconfirmed-time).
+
+| Event | Effect |
+|---|---|
+| Most clocks step over 5 s ahead while a server or the active coordinator runs. | A monotonic clock shows that this time has not passed, so the step is *rejected*. Timestamps and expiry keep the measured time, and `status` reports the step until the clocks are corrected or the time is confirmed. |
+| All nodes restart, and the clocks are at most 15 minutes past the expiry time. | This counts as an ordinary restart, and expiry catches up before any range opens. If the clocks have no quorum, there is a gap until they have one. |
+| All nodes restart, and the clocks are further ahead, or an earlier rejected step is unresolved. | Timestamps follow the clocks, and expiry continues from the confirmed time. Requests that depend on the gap fail with `TIME_UNCONFIRMED`. |
+
+Until an [upgrade from 0.2.0](../../../docs/operations/upgrade.md) is finalized, there is no confirmation. Expiry then closes a gap at twice real time and is late meanwhile, and a restart of all nodes accepts a rejected step.

@@ -95,3 +95,22 @@ On 300 servers, three quarters of the survivors had 323 to 336 ranges. Without a
 - **One share for every emptied server, with half of its capacity restored.** It needs no pressure, but 7 of 8 cases of `rackLossAfterShortDelaysSpreadsOverTheSurvivors` failed, with up to 191 ranges for a limit of 168. That test is right: a server whose burst has ended has capacity that the others need. So a warm server without a history of pressure still takes up to two shares, and the test is unchanged.
 - **The first version moved ranges for pressure alone.** It compared servers with a full load that the limited ones had inflated. On the machines, ranges kept moving between survivors for 30 s.
 - **We guessed that the pressure equals the withheld share.** It is under half of it, because it omits stalls under 2 ms.
+
+## Rules and figures of release 0.3.0
+
+A server's *delay* is the longest recent wait of a write, of a timer on its event loop, of a heartbeat or, once it is slow, of a sync. It therefore covers the CPU, the network and the disk. A wait for run reads or for flushes does not count, because it depends on other servers too.
+
+A server is *slow* if its delay is above 100 ms and twice the usual. One that writes 5,000 rows/s and twice the mean is exempt, because its ranges would delay any other server too.
+A slow server sheds load in these steps, whose times scale with `slow-timeout`:
+
+1. After 2 s, its *capacity* falls from 100% to 90%, and the balancer moves ranges away. The loss doubles every 0.8 s until the delay is normal. An eviction for slowness sets the capacity to 0.
+2. After 4 s of normal delay, a quarantine starts. The more capacity was lost, the longer it is, up to three times as long.
+3. The capacity rises to 100% in 60 s. It returns at once if the usual delay exceeds the one that this server had.
+
+Meanwhile the server recovers ranges only if needed, and gets new replicas only if they need its rack. It is evicted if its delay stays high and it releases no range for 1.5 s.
+
+An idle server has a normal delay however little CPU it gets, so its *CPU pressure* limits the load that it receives. Each point above the median costs 3% of a full load, from five points on.
+The limit returns over 30 s, and only to 40% of a full load above what the server has. From ten points on, half the delay of a slow server makes it shed down to that limit.
+
+A server is *late* if other servers' logs wait for its replicas. Logs then avoid it, and it receives no more ranges. At most the budget's number of servers count as late.
+A failover divides the ranges by spare capacity. The slowest recovery decides the stall, so it omits late servers, and after a single failure the slowest quarter too, unless that adds 5% to the load of the others.

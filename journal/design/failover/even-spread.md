@@ -33,3 +33,17 @@ the survivors' event loops waited for a core 45% of the time. An even spread doe
 
 On noisy machines, shedding still fires every 5 s, and a server that was slow for 6 s stays empty for over 30 s. The budget now bounds what that costs.
 A recovery needs the survivors to have spare capacity, which the coordinator cannot measure: it sees only delays.
+
+## Rules and figures of release 0.3.0
+
+The balancer moves up to 16 ranges from each server every 2 s, to minimize the sum of the servers' squared utilizations. A utilization is a server's use of a resource, divided by its capacity.
+It pauses while most servers recover ranges, and for 10 s more. A server whose delay is above 100 ms and above the median gets no range from it. All healthy servers have the same capacity, so they should be of similar size. Disk space is balanced separately, by [moves of files](../../../docs/internals/lifecycle.md#moves-of-files).
+
+| Resource | Weight | Difference between two servers that starts moves | Difference at which they stop |
+|---|---|---|---|
+| Range count | 1 | 15% of the mean | 3% |
+| Rows written per second | 8 | 30% of the mean, or of 1,000 rows/s | 10% |
+
+A server with a hot range that cannot split therefore releases its other ranges. One that registers with 15% more ranges than the mean passes its excess to those with the fewest.
+
+A server's range count grows by at most half in a round, so that a new JVM compiles its code before its full load. A process that was only evicted may take 32 ranges in a round. While an `undrain` waits, a round starts every 0.5 s, once the last one's moves have finished.

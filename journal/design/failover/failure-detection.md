@@ -101,3 +101,42 @@ Five principles of `HealthPolicy` limit these responses:
   doubles this, up to 16 times. A first crash is exempt.
 
 With eviction turned off, a dead server keeps its ranges until it returns or is drained.
+
+## Rules and figures of release 0.3.0
+
+| Symptom | The server is evicted after |
+|---|---|
+| Its port refuses connections. | 10 ms |
+| It sends no heartbeat and answers no ping, which a peer confirms. | Its silence timeout |
+| It answers pings but sends no heartbeat, or it does not confirm a table's change. | 15 s |
+| Its log or event loop stalls. A disk operation that hangs for 5 s counts too, as do 15 s in which no flush reaches its holders. | 1.5 s |
+| Its delay is above 300 ms and eight times the usual, and an eviction is faster than moves. That is so once a write takes 1 s, or a timer, sync or heartbeat takes 167 ms. | 0.7 s |
+| It [sheds load](../../../docs/internals/coordinator.md#slow-servers), but releases no range. | 1.5 s, or 4.5 s for one move |
+
+The last two rows wait for at least 16 times the usual delay, so that the busy survivors of a failure are not evicted.
+
+A server's *silence timeout* is 2.5 times its longest recent gap between heartbeats, or the usual gap if that is longer. It is at least `silence-timeout`, and gaps raise it to at most 6 s.
+A new coordinator starts at 600 ms. A remembered gap halves every minute, or every 10 s while it exceeds 600 ms.
+
+A range that fails to open, or to read its runs from live servers, moves by itself after 4 s. That time doubles with each owner.
+A table's creation, drop, alter, grant or revoke waits until every server has confirmed it or is evicted, so it may still take effect after a timeout.
+
+With `eviction=false`, a dead server keeps its ranges until it returns or is drained. The replicas that it holds are still repaired.
+
+### Limits on evictions
+
+Each eviction adds load to the survivors, which could get them evicted too. A *budget* prevents that. It is a quarter of the servers that are not decommissioned, or of their machines, and at least two.
+
+- If more servers than the budget are missing, they keep their ranges until 10 s after the last one returned. If more than that are stalled, none is evicted.
+- A `rack` with most of the recent failures counts as one fault, even if it fails gradually. Its remaining servers receive no ranges and have the usual silence timeout, as do those on the machine of a silent server.
+- Slow servers may shed only what failed servers leave of the budget, but at least one server or 7.5% of the survivors. If a failure exceeds that, each server with a normal delay leaves its quarantine.
+- While more servers than the budget are down, a slow server sheds load before it is evicted.
+- Running servers are evicted in rounds 1.5 s apart, each with a quarter of the budget.
+- No eviction leaves under three machines, or more than doubles the survivors' load.
+- A server whose recoveries add 15% to its ranges may be silent or stalled for 6 s, and slow for four times as long. That lasts while they advance, and for 9 s more.
+- A server that joined in the last 9 s may be silent for 1.5 s.
+
+### Quarantine
+
+An evicted server receives no range for 10 s, except after a first crash. Each repetition doubles this *quarantine*, up to 160 s.
+If a server could not open a range that another then opened, it is in quarantine until 10 s after it can repeat the failed read.

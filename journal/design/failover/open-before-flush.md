@@ -50,3 +50,20 @@ A later commit needed 217 seeds for `TAIL_NOT_CAPPED`, so that bug and `TAIL_IN_
 - **Tests held run writes to keep a range closed.** Most still passed, without testing anything. They now save a tail that is too long to copy.
 
 [log-read.md](log-read.md) has the measurements.
+
+## Rules and figures of release 0.3.0
+
+1. **Assign.** One transaction closes its log, raises each range's *epoch*, and appends the new owner's log to the chain. Clients that wait get the new map from random servers.
+2. **Fence.** The new owner stops all appends to the earlier logs, and commits where each ends. From then on it logs and acknowledges puts and deletes,
+   because their replies need no recovered state. A range takes 16 MiB of these *pending records*, and none at its third owner in a row.
+3. **Recover.** It replays the earlier logs, with their sessions, so a row that a client resends takes effect once. It copies the *tail* to its own log: the records above
+   the closed log's committed LSN in metadata, which are those of the last second or two.
+4. **Open.** Once the copy has committed, one commit ends the closed log's entry at that LSN and adds the copy to the chain. The owner applies the pending records, and then serves reads, increments and appends.
+5. **Flush.** The range's first flush, which starts within 15 s, removes both entries. Until then the closed log is needed, and the status is unhealthy if it lacks a replica.
+
+A range flushes before it opens, instead of copying, if it has several earlier logs, a replay in parts, an accepted loss or a tail above an eighth of the free log memory.
+It also does so while the cluster or the memtables are full, and until an upgrade from 0.2.0 is finalized.
+
+While a range cannot open, its owner copies the pending records to the end of the log whenever the log must shrink.
+
+In a [full cluster](../../../docs/internals/lifecycle.md#full-disks), the replayed memtable serves reads before its flush, if metadata shows that all groups of the earlier logs have committed.

@@ -139,3 +139,25 @@ the lag fell from 1,207 to 818 ms at p50, and from 1,536 to 1,109 ms at p99. The
 - **`promote --allow-incomplete`:** it should give the ranges that are being copied a `LossBound`, so that replays are refused there. `replication delete --force` does not.
 - The gateway lacks `waitUntilStandbyApplied`, and `rowshard status` does not list replications.
 - A drop is refused instead of mirrored, and the HBase adapter's write fences are not mirrored.
+
+## Rules and figures of release 0.3.0
+
+Each server of the standby pulls the changes of its own ranges. `TablePuller` cuts their *spans* at the bounds of the primary's ranges, and sends each of the primary's servers one `ReadChanges` twice a second, or at once while there is a backlog.
+These pages include idempotency keys. A request reserves twice the memory that the last response used. The primary withholds a page with a large cell until a request has reserved enough for it.
+
+`PageApplication` turns a page into redo records of format 6. Each has the primary's entries unchanged, and the cursor that they reach. A flush moves that cursor to `RangeManifest.source_cursor`, so data and cursor survive every failover, split and merge together.
+An append whose base is not in the standby's memtable loads it first. A page in which nothing has happened is not logged.
+
+A span that is being copied has a *copy point*, an entry key that passes its rows and then its idempotency keys. The primary answers with the changes up to its closed position, and with the next entries as of that same position.
+The standby skips the changes beyond the copy point, and deletes its rows that the entries lack. So the first copy, a copy after the retention and a copy after the standby's loss are one mechanism.
+
+A verification asks for the same entries as a copy. Once the changes that came with them are applied, both sides are at one position, and `StateComparison` compares them with the standby's own. The client keeps the points that it has reached.
+
+A standby's reads hide expired cells by its own clock. Its merges remove them only by `Replication.retention_time_millis`, the primary's expiry time at a recent contact, because the primary may have prolonged the time to live since.
+
+Each active coordinator reads the other's `ReplicationReport` twice a second, and derives its own next role from it (`RoleTransitions`). The only write between the clusters registers a new standby.
+The standby's coordinator also mirrors the options, collects the committed progress of all ranges, and stores the lowest watermark. That falls only if the primary's time does.
+A page's watermark is the earlier of the primary's time at its sample and the standby's time at its request, so fast clocks in one cluster cannot raise it.
+
+`bin/rowshard-simulate --standby` runs two clusters with random settings, faults in both and in their link, and switchovers with a fault after each change of a role. Each row has one write in flight, so all its states are known.
+Every read must return one of them, no older than the watermark. A seed ends with a switchover or with the loss of the primary, and then replays every keyed write, each of which must count once. Verifications during the faults, and one after the former primary has rejoined, must find no difference.

@@ -57,3 +57,12 @@ now has a median of zero, because the group wait has moved inside the linger; co
 Per server, of 520 ms/s: the relay 180 (kernel 140), the loop 165, flush 50, log writes 26, the JIT 50 even after 100 s, and
 garbage collection 20. No Java method has more than 1.6% of the samples. The next steps would be `io_uring` for the replies,
 which the prototypes found no cheaper, or fewer barriers by holding gets, which costs read latency.
+
+## Rules and figures of release 0.3.0
+
+1. `WritePipeline` gives the mutation the next sequence number of the client's *session*, and queues it for its range.
+2. After five sixths of the linger, `WriteSender` sends all rows for one server in one request, as a [UDP datagram](../../../docs/internals/formats/protocol.md#datagrams) if it is small. The server spends the last sixth collecting requests.
+3. `WriteProcessor` detects a duplicate, applies the row and adds a log record, in one step.
+4. `GroupCommitter` makes the records of all clients one *group*, which `LogWriter` sends to the three replicas of a log *segment*. If one is 30 ms behind the others,
+   the log continues on a spare segment. Beyond four such switches and then one a second, each doubles that delay. A log prefers the faster half of the followers that it has measured.
+5. When the group and all earlier ones are synced, the reply leaves. A client that waits only for lingered writes reads it at its next timer, within 2% of the linger.

@@ -34,3 +34,16 @@ An old binary with an empty directory waits instead of exiting, because no reply
 - `rowshard-check upgrade` runs the real 0.2.0, with its client in a separate class loader.
 - The simulator has only one release's classes. `PreviousFormatChecker` therefore decodes what a cluster at version 1 stores, with the limits of 0.2.0.
   It sees format numbers, file names, metadata keys, protobuf fields and outcome kinds. It cannot see a new meaning in an old format.
+
+## Rules and figures of release 0.3.0
+
+`UpgradeTest` starts real processes on directories that commits `07e0e70`, `0793b80`, `a0193c9c` and `1a56ca9f` wrote until a SIGKILL, and finalizes the upgrade. `SnapshotUpgradeTest` does so for
+the HBase schemas and snapshots of `a0193c9c`, and restores its backup. After changing `UpgradeDataset` or `SnapshotUpgradeDataset`, rebuild its fixtures with
+`testing/src/test/resources/upgrade/generate-fixture`. Each [stored format](../../../docs/internals/formats/README.md) also has its own fixture.
+
+`bin/rowshard-check upgrade OLD NEW` runs a recorded load with the client of `OLD`, or with `--new-client` that of `NEW`. It upgrades half the nodes, kills servers and
+coordinators of both releases, rolls back, upgrades all nodes, and finalizes while an old server starts. It then starts the old release on used and on empty directories.
+No request may fail, and the history must pass its checks. `testing/build-previous-release` builds `OLD` from the git history, once.
+
+Three in ten simulation seeds start at cluster version 1, and most of those try to finalize during their faults. Until then, `PreviousFormatChecker` verifies the metadata and
+the servers' files against the limits of release 0.2.0. A new protobuf field that this release can safely ignore goes into `version-1-fields.txt`.

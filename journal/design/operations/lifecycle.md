@@ -94,3 +94,14 @@ each move during a growth, a rolling restart and a decommission, and reads durin
 | Corruption is found and repaired | `RunFilesTest`, `CompactionTest` | Not run |
 
 After a drop, log segments and recycled files took 0.3 to 0.7 GiB of each disk.
+
+## Rules and figures of release 0.3.0
+
+A disk is *full* from when only its *reserve* is free until 1.25 times the reserve is. The reserve is 2 GiB, or a tenth of the disk if that is less. A full server receives no range, and new files go elsewhere.
+If fewer than three machines have space, the cluster is full: reads continue, and writes fail at once.
+
+A compaction or purge waits unless it leaves the reserve free, plus the size of its output up to a quarter of the reserve.
+A full cluster still deletes expired runs and those of dropped tables. It also rewrites runs that are mostly garbage, if at most 256 MiB of them remain.
+
+After a restart or failover, a range serves reads even if the reserve is too small for its flush. `status` then counts it as unavailable, and it frees no space.
+The [known issues](../../../docs/reference/known-issues.md#crashes-hangs-and-outages) list the cases in which reads wait for space.

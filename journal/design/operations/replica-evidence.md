@@ -87,3 +87,10 @@ that holder, because it collects the evidence again.
 An independent review asked whether the two fences can disagree. They can: in 1,500 seeds of a temporary simulation, 1,473 restarted a fence and 278 got two different LSNs,
 but only 2 got the higher one first. No seed failed, because the coordinator keeps the first LSN and the owner reveals nothing before its flush commits.
 `FenceRestartScenarioTest` fails without the restart, without the attempt number, and if the coordinator overwrites the LSN. No test on real processes is known to reach the race.
+
+## Rules and figures of release 0.3.0
+
+### Scrub
+
+Each server reads its runs, and the log replicas that its running process wrote, at 2 MiB/s each. The rate rises so that a pass takes at most
+12 days: 10 MB/s for 10 TB. Deleted files are found within 30 s, plus 30 s for each 10,000 files. Owners ask the holders for damage every 30 s, and [repair](../../../docs/internals/lifecycle.md#repair) it.

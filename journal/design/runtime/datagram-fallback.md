@@ -36,3 +36,8 @@ With 2% of the packets dropped and pausing servers, the 600 ms timeout raised th
 With the shorter suspension, `slowServerReceivesFewRequestsTwice` counted up to 90 repeats instead of at most 10, because that server's latency lies around the timeout.
 
 A server that is slower than 300 ms still moves its clients to TCP. Only the server knows whether a repeated request was lost, and the protocol has no field that tells the client.
+
+## Rules and figures of release 0.3.0
+
+A client first sends a *probe* of 1,400 bytes, whose `messageBytes` is 0, and the server returns its header. A client that has no reply after 150 ms, or up to 300 ms from a slow server, repeats its request, and the server then repeats the reply.
+It then probes again, at once after an isolated timeout or when a slow server is fast again, and otherwise within 256 s. A server answers a request with at most one datagram, which is no larger.

@@ -122,3 +122,11 @@ Seeds 1-600 passed before and after. Failed writes were 97,216 and 97,774, faile
 but the two halves of the seeds differ by 69% upward and 26% downward, so a few seeds decide that sum.
 
 Retry hints stay, by calculation. A client's backoff restarts at each success, so thousands of partly served readers would retry every 10 to 50 ms, where hints allow 4,000 refusals a second in all.
+
+## Rules and figures of release 0.3.0
+
+A backlog therefore waits in its client's buffer. Each response names a *window*, which is how much that client may have in flight. To send more, or to send again after a refusal, the client waits for a *credit*.
+The server grants credits first to the table that has lately had the least, and within it to the client with the oldest row. It adapts their total so that large requests queue for about 125 ms, and small ones for 1 s. Once small ones queue for 2 s, their table's windows close.
+A client counts toward the table that gets most of its bytes, and one table's backlog does not narrow the windows of another table's clients.
+
+A range that is moving, recovering or late with its flushes grants its credits once it takes writes again. If its compactions are late or session memory is short, the client backs off for up to 1 s instead.

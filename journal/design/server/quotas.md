@@ -43,3 +43,12 @@ A quota that is set or lowered while a client has a full buffer can make those r
 
 A stream that waited for a quota held its request's memory. With 150 streams at a quota of 50 rows/s, the requests filled the budget, and a put to another table had no outcome for over 40 s.
 A stream now waits only while half of the budget is free, and otherwise gets `BUFFER_FULL` for the throttled table. Failing every blocked write at that point would also have failed bulk loads without a quota.
+
+## Rules and figures of release 0.3.0
+
+### Quotas
+
+A burst that saturates a server's CPU delays all tables despite the credits, so give a bulk load a quota.
+Each server has a token bucket for its share of a table's [quota](../../../docs/guide/cli.md#quotas). Its heartbeats report its demand, and the coordinator divides the quota by max-min fairness. Without a coordinator, the shares stay as they are.
+
+A row beyond the share is refused, so it never waits on the server. Its client's credit request queues at the bucket, and is answered with an *allowance* of rows or bytes that is reserved for that client.

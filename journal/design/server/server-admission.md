@@ -98,3 +98,13 @@ say little, and the recovery within 10 s is not established.
 The log commits in order, so its queue is also bounded by delay: a client with over 32 KiB of waiting writes waits while the uncommitted records of
 such clients exceed 512 KiB plus what the log commits in 40 ms. All clients wait at eight times as much.
 A refused batch's load of cold cells stays open for 2 s, and its retry continues it.
+
+## Rules and figures of release 0.3.0
+
+A server handles all requests on one event loop. Clients and ranges take turns on it in steps of 250 µs, and those that were idle and whose steps were cheap go first.
+A single small put therefore does not wait behind another client's bulk load. A mutation is never divided, however, so all requests wait for one of 16 MiB.
+
+A server that is behind queues write requests of up to 32 KiB whole, and gives each table an equal share of their bytes. Clients meanwhile send fewer and larger requests, and log groups grow, so a row costs less.
+
+If a write batch is not finished 500 ms after it has started, its remaining rows are refused. One slow range can thus delay the same client's other rows for that long.
+Reads instead queue until their deadline, and are refused only when the memory for requests is exhausted.

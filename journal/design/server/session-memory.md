@@ -75,3 +75,27 @@ Eviction takes a client's outcomes in one range, by the largest product of size 
 
 Seed 6046473 at `adfeb853` left a `resolve` undecided. A session that held 136 KB of outcomes needed room for twice that, more than the limit. Its own
 outcomes were evicted first, but the requirement had been computed before, so those of every other client followed. It is now computed again after each eviction.
+
+## Rules and figures of release 0.3.0
+
+To recognize a retry, each range keeps a *session* for each client that writes to it. A session has two parts, which share the session pool.
+
+### Sequence numbers
+
+The first part is the highest sequence number that the range has seen from the client. The range keeps it until the client closes, or until the last deadline of its writes.
+
+If the pool is full and these numbers take over half of it, the server *spills* some ranges, idle ones first. It flushes them, and keeps their numbers only on disk.
+A spilled range still serves reads, but its next write waits until the numbers are read back. Spills end once all numbers fit again.
+
+If `rowshard_server_session_spills_total` keeps rising, share clients, shorten `deliveryTimeout`, or raise `memory`.
+A range whose own numbers take a fifth of the pool refuses new clients. At `memory=256MiB`, that takes about 98,000 clients within one `deliveryTimeout`.
+
+### Outcomes
+
+The second part is the outcomes of the client's increments and appends, so that a retry or `resolve` gets the original answer. The range keeps an outcome until the client acknowledges it, or for 10 minutes after its deadline.
+
+When outcomes fill half of the pool, the server evicts those of the largest and oldest sessions, which `rowshard_server_session_evictions_total` counts.
+A retry or `resolve` of an evicted outcome ends as `UNKNOWN`. The write is never applied again.
+
+A client with unresolved writes protects their outcomes by *claiming* them from their servers every 2 s. A claim lasts a minute, and claimed outcomes are evicted only while they are over half of all outcomes.
+A client that is cut off cannot claim. If a range moves or restarts after heavy eviction, any client's `resolve` may return `UNKNOWN` instead of `NOT_APPLIED`.

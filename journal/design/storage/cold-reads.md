@@ -98,3 +98,12 @@ partitions, and now reads most pages instead, about 5 KB a key. Its rate still f
 Random row keys have the same problem, so rows now get such a file too, once partition reads that miss their Bloom filter pay for it. Keys of a device and a time never
 cause that. In one range of 25 million counters and 16 runs, a get or an increment fell from 4.8 reads to 2.8; with 30 million in 12 runs, from 3.4. The layout kept each
 partition's last key on the heap, about 460 MB per server at day 30 by calculation. It now keeps four bytes after the group's common prefix, and tests both filters after a tie.
+
+## Rules and figures of release 0.3.0
+
+A get reads one block from each run whose key intervals and Bloom filter may contain the row, which is typically one to three blocks. Indexes and filters take about
+5 bytes for each 1 KB row. When the filters outgrow the cache, the owner combines them in a file where one read tests them all.
+
+The cache gives half to indexes and filters, three eighths to rows, and one eighth to blocks. The blocks of repeated scans use what the indexes leave free.
+
+A waiting read holds memory that other ranges need. Reads from a holder therefore fail at once after it has been silent for 5 s, or after 0.75 s if all holders of a foreground read are silent. They resume when it answers a probe.

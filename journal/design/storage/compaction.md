@@ -116,3 +116,14 @@ A server runs two merges of up to 256 MiB, two larger ones and two repairs at on
 
 Only a merge that includes the oldest run drops tombstones. Each range's windows have their own offset. After a split, both halves share the runs
 until each rewrites its part, as an idle one without a time to live does. A run's sample takes 3 KiB of heap.
+
+## Rules and figures of release 0.3.0
+
+A run has no key outside its intervals. The writer reads row keys as fractions, and ends an interval at each gap of at least 1,024 times
+the median gap. It keeps the widest: at most 4,096, one for eight rows, and 256 KiB of keys. Idempotency keys have one interval.
+
+### Garbage sample
+
+Runs select cells and rows by hash, so two samples show what the newer run hides. A row has its key's hash. A cell has the 64-bit MurmurHash3 finalizer of
+`31 × keyHash + nameHash`, with FarmHash Fingerprint64 for the name. The sample has the 64 cells and 64 rows with the least unsigned hash per byte, and the
+128 values, 128 tombstones and 128 row deletes with the least unsigned hash.

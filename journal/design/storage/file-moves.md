@@ -75,3 +75,15 @@ Moves that recur in an idle cluster were suspected to be a cycle. In the simulat
 A backup uploads a moved run again, because it names runs by file ID. Keeping the name needs the original ID in every manifest, which is a change of a stored format.
 
 Not measured: moves on real disks, where their I/O competes with the log, and the gain of weighting copysets by itself.
+
+## Rules and figures of release 0.3.0
+
+Files move so that each server keeps a share that fits its disk, as far as the racks allow. A disk's *fill* is the size of its runs, change files and log files, divided by that size plus its free space. Logs do not count while the cluster's logs outweigh its runs.
+New files prefer disks with free space. Once two fills differ by a tenth of the mean, and by one percentage point, existing files move until half of that difference remains.
+
+The range's owner moves a file as it would repair it, with the I/O share of merges, and only while it has no repair to do. It replaces up to three shards, or copies a replicated file, preferably to three servers that already share files.
+Slow, drained and full servers receive nothing.
+
+Snapshots adopt the moved file, and a run that a split left shared is trimmed instead of moved. A run stays if a restored table shares it with another table, if both a split and a snapshot share it, or if a snapshot has it while a backup runs.
+
+`status` and `rowshard_coordinator_disks_excess_bytes` show the bytes left to move, and `rowshard_coordinator_files_moved_bytes_total` gives the rate. `balancing=false` stops the moves.

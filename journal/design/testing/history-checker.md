@@ -78,3 +78,19 @@ two or three servers and the coordinator within one failover, beside splits and 
 | A lookup prefers the lower timestamp | `KILL_SERVER` reports 55 violations |
 | A recovery replays only the first log of its chain | `FAULTS_DURING_RECOVERIES` misses 567 of 182,528 puts |
 | A replayed append extends a guarded cell | `ModelTest` had missed it with its many cells and rare crashes. Its variant with three cells and crashes during flushes fails within ten seeds; 3,000 pass without the defect. |
+
+## Rules and figures of release 0.3.0
+
+A row receives at most 62 writes, of one kind:
+
+| Row | Writes | A read reveals |
+|---|---|---|
+| Register | Puts of the same two columns, and deletes | The last put |
+| Wide | Puts that each add a column and overwrite a shared one | All applied puts, and the last |
+| Counter | Increments by distinct powers of two, beside a count | All applied increments, and any doubled one |
+| List | Appends of distinct entries | All applied appends, in order |
+
+A further table mixes all mutations, timestamps and conditions on the same cells, and a search finds an order for each row.
+
+Half of the simulation's seeds, every fault scenario under load and `history --streams` also read [change streams](../../../docs/guide/streams.md). `ChangeChecker` requires each applied write once and in order,
+and the folded changes to equal the final rows. The simulated consumers crash, resume from stored cursors, split and merge them, and start with full copies.

@@ -303,3 +303,15 @@ The write path and a client's cost of one failure do not grow with the fleet. Th
 - The active coordinator receives four heartbeats a second from each server.
 - Every server receives every route, and after a creation or restart a few servers [supply many others](../../../docs/internals/coordinator.md).
 - A starting client fetches every route of its tables, and a tenth of them after the loss of a tenth of the servers.
+
+## Rules and figures of release 0.3.0
+
+| Simulated part | Behavior |
+|---|---|
+| Network | As TCP: frames keep their order, any suffix can be lost, and a partition holds frames until it heals. Half of the seeds also use datagrams, which are lost, duplicated, reordered and up to 10 minutes late. |
+| Disk | A power loss keeps a random subset of the unsynced sectors and directory changes. |
+| CPU | A step takes 5 ns for each call and loop iteration, counted by rewritten bytecode. |
+| Background tasks | They finish in any order, but never run concurrently. |
+
+Data races, bandwidth, garbage collection, ZooKeeper, TLS, Netty and the file system are not simulated. `RandomFaultTest` covers real ZooKeeper members with
+old, empty and damaged directories. Run about ten of its seeds in each JVM, with `-Densemble.firstSeed=100 -Densemble.seedCount=10`.
