@@ -87,3 +87,21 @@ the block, the client took itself for a bulk loader, and each later block renewe
 Two rules changed, and were not measured apart. A block within 10 s of a fault does not start the bulk state. A server that holds
 over half of a small buffer is capped after 100 ms, which is before the writer blocks. The simulated rows now wait under 20 ms
 beyond the linger.
+
+## Rules and figures of release 0.3.0
+
+The buffer holds each write until it has an outcome. When the buffer is full, `tryWrite` fails, and `write` blocks until there is space or its own write has an outcome.
+The rows of one failed server could fill the whole buffer, and so block every thread that writes to it. `overflowPolicy` decides whether they may.
+
+**`FAIL_STALLED`**, the default, suits services. Stalled ranges keep at most half of the buffer, in equal parts for each server, and their further rows fail with `BUFFER_FULL`.
+Size the buffer so that this half holds the outage that you want to tolerate. For example, if a client writes 1 MiB/s to one server, half of the default 32 MiB lasts about 16 s.
+Rows that were sent and are unanswered can grow the buffer by half, and to about twice its size if servers fail one after another.
+
+A range is *stalled* if its server is unreachable or has been silent for 0.5 s. With a full buffer, it is also stalled if its oldest row has waited for `stallTimeout` while its server saved under 1 MiB.
+At the moment when a small buffer fills, that wait is shortened to 1 s per MiB of buffer, but to no less than 0.4 s.
+
+**`BLOCK`** suits bulk loads. No row fails for lack of buffer before its deadline, so one stalled server can block its writers until then.
+`write` also blocks once a server's backlog exceeds both 1 MiB and what that server saved in the last quarter of `deliveryTimeout`.
+
+Under either policy, `write` also blocks when a table with a [quota](../../../docs/guide/cli.md#quotas) has about 2 s of writes pending, and `tryWrite` fails with `BUFFER_FULL`; `isThrottled(table)` is then true. Writes to other tables do not wait. The rows of stalled ranges count toward that limit until they have waited for a quarter of `deliveryTimeout`. That error and any timeout name the quota.
+To learn the quotas, a new client blocks after its first 16 KiB until it has the map, for at most `stallTimeout`.

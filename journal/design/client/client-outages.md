@@ -113,3 +113,15 @@ rows would remove only a part. A server that reports which ranges have opened wo
 A server whose connection failed gets only probes: at once, after a backoff, and when the map assigns it a range. While all ports are closed,
 one map request every 1 to 1.5 s replaces them. After a planned move, the former owner's refusal names the new one; the client resends at once,
 and fetches the map 4 to 12 s later.
+
+## Rules and figures of release 0.3.0
+
+A client has at most 64 reads in flight to a server, and queues the rest. A read of a range that is recovering or moving waits on the server.
+With over 65,536 calls outstanding, a read fails with `BUFFER_FULL` if 1,024 already wait for its server. At 81,920, every call but a write, `flush` and `close` does;
+`flush` does at 131,072.
+
+### Failover
+
+The client caches each table's whole range map, at 20 bytes per range plus its start key, and fetches nothing while requests succeed. When a request fails or is
+400 ms late, it polls another server, and resends as soon as the map changes. If a reply to any write has named a newer map, it polls after 100 ms. An unanswered request is repeated after 3 s of silence. Clients never contact a coordinator,
+and their clocks may be wrong.

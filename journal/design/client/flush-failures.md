@@ -81,3 +81,8 @@ complete the flushes. The last thread now throws instead of waiting. More thread
 inside the wait would overflow the stack.
 
 A later attempt did not reproduce the hang. Against a real cluster, 3,000 clients on two I/O threads flushed together 12 times, six of them with `flushAsync`. Each round ended within 2.5 s.
+
+## Rules and figures of release 0.3.0
+
+Beside that list, a writer keeps the latest 64 MiB of the failures that it has reported but still retains.
+Writers that your program no longer references share one list of about 64 MiB for the client's `close`, which only counts their further failures.

@@ -79,3 +79,14 @@ The live heap was 399 MB on the active and 230 MB on a standby. Members now choo
 At `30c9edcc`, in three runs on a dedicated machine, failovers took 2.17, 1.72 and 1.70 s after SIGKILL and 2.34, 1.97 and 2.11 s after SIGSTOP, and evicted no server. **Only the third run held the update rate**,
 with a p50 of 0.12 to 0.46 s. In the others the host withheld 400 and 210 CPU seconds, against 53, and the p50 was 2 to 16 s. On the shared machine at a load average of 22, commits took 19 ms at p50 and
 57 ms at p99, and the active coordinator's loop 0.44 core. So the headroom is about twofold. A third of that loop decodes a commit's file lists, five times each.
+
+## Rules and figures of release 0.3.0
+
+ZooKeeper's snapshots and transaction logs are in `version-2` under the coordinator's data directory. It takes a snapshot
+once the log has grown by four to six times the last snapshot's size and at most 2 MiB more, and keeps three.
+A snapshot is named `pending-snapshot`, and never loaded, until the synced log has every transaction in it.
+
+A member that lacks more than the leader's last 7 transactions, or has one that never committed, receives a snapshot, which
+replaces all its snapshots and logs. If the leader lacks more than its last transaction, they stay in `replaced-VERSION` beside `version-2`, which nothing reads or deletes.
+If it lacks only the last, which may never have committed, they stay in `unconfirmed-VERSION`; the three newest of those are kept. With `n` coordinators, an epoch is `leaderIndex * n + followerIndex` modulo `n * n`, so a member
+with an old disk cannot repeat an epoch with another partner.

@@ -70,3 +70,14 @@ A scenario that restores all directories, and waits a minute, showed the skipped
 | The terms in `TableInfo` | A heartbeat's tick can overtake the map, and each election would change every streamed table. |
 
 One case remains. If running nodes are copied within a tick, a cursor from the rest of that tick has the same term. It skips no later write, but may reflect one that the copy lacks.
+
+## Rules and figures of release 0.3.0
+
+Each write of a streamed table gets a *position* in its log record. The position starts with a *tick*, which the coordinator raises with each assignment and once a second. So a new owner's
+positions exceed all that an earlier owner has logged or served, and no clock is involved.
+
+A memtable keeps a journal of its changes' addresses. A flush writes them in order to a *change file*, which enters the manifest with the run and is repaired like one. A range with more than
+64 change files concatenates eight of them at a time. The limit falls to 16 as the coordinators or servers run short of memory for metadata.
+
+A reader asks each server five times a second for all its intervals there. The server samples its latest position, and answers once that has committed and its log is known to be unfenced, as
+it does for a read. The [formats](../../../docs/internals/formats/changes.md) have the details.

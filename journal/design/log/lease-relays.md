@@ -29,3 +29,10 @@ A bug or failure of the relays therefore costs calls, and no availability. Up to
 ## Limits
 
 Servers that have lost their majority, as in a minority partition, still call every witness.
+
+## Rules and figures of release 0.3.0
+
+A server therefore replies only within 10 s of a confirmation that its log is open. This is its *lease*, and the active coordinator renews it.
+Without an active coordinator, the server asks the servers on all other machines, and needs half of those machines to confirm. Otherwise its reads and writes wait.
+In a cluster of over 16 servers, three servers collect those confirmations for all others, which ask directly only if that fails.
+A machine that is down counts until it is decommissioned or declared lost, and a restarted server confirms nothing until it has reached a coordinator.

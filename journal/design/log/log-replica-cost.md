@@ -43,3 +43,26 @@ With 1 KB groups, the median commit took 0.70 to 0.75 ms in three runs. One 4 Ki
 0.12 to 0.22 ms between those runs; the three replicas shared that disk. Padding to a block makes such a
 writer cost 12 disk bytes per byte, and it fills segments without filling memtables. The log therefore
 asks for a flush when more than 64 segments are unreleased.
+
+## Rules and figures of release 0.3.0
+
+All calls use the peer port and need the node role. Protobuf messages are in
+`segment.proto`.
+
+| ID | Call | Request | Response |
+|---|---|---|---|
+| 64 | `CreateSegment` | File ID and the holder's incarnation | Once the name is synced |
+| 65 | `Append` | `fileId:u64 lsn:u64 checksum:u32 payload` | Once this and all earlier groups are synced |
+| 66 | `Barrier` | File ID | At once, if an append would be accepted |
+| 67 | `Fence` | File ID | The replica's state, and its first and last LSN |
+| 68 | `ReadSegment` | File ID, LSNs and range filters; also fences | `-lastLsn:i64 recordBytes:u32 (length:u32 checksum:u32 payload)*`, with about 3 MiB of matching records at most, in parts of 64 KiB. Without `accepts_parts`, `lastLsn:i64 checksum:u32 payload`. |
+| 69 | `WriteRun` | `fileId:u64 incarnation:u64 writeClass:u8 firstBlockIndex:u64 last:u8 blocks` | Once written; for the last request, once the file and its name or descriptor are synced |
+| 70 | `ReadRun` | File ID, offset and length, at most about 4 MB | The verified content, then `checksum:u32` |
+| 48 | `CheckReplicas` | File IDs, from an owner or the coordinator | Those that are missing, known to be corrupt, or log replicas of an earlier process |
+| 72 | `Discard` | The ID of a file that never reached metadata | At once |
+| 80 | `AwaitProgress` | Empty | Once the oldest running disk operation has ended |
+| 81 | `CancelAppends` | The ID of a segment that its log has left | At once; appends whose write has not started fail |
+| 82 | `ConfirmMembership` | The caller's entry in its map | At once; fails if a newer entry shows it evicted, replaced or declared lost |
+
+A segment normally holds 8 MiB of frames, and at most 24 MiB of records. A new file is filled with zeros to that size in the background. While no
+suitable spare is registered, a segment may grow to four times that size.

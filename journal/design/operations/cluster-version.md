@@ -47,3 +47,14 @@ No request may fail, and the history must pass its checks. `testing/build-previo
 
 Three in ten simulation seeds start at cluster version 1, and most of those try to finalize during their faults. Until then, `PreviousFormatChecker` verifies the metadata and
 the servers' files against the limits of release 0.2.0. A new protobuf field that this release can safely ignore goes into `version-1-fields.txt`.
+
+It never joins the cluster, and changes none of its data. Stop it, and start the new release on the same directory.
+
+| Node of 0.2.0 | Its log says | Then it |
+|---|---|---|
+| A server on its directory | `file 'identity' has format version 2, expected 1` | Exits |
+| A server on an empty directory, or one that was down during the finalization | `the cluster has been finalized at cluster version 2` | Retries every 3 s |
+| A coordinator on its directory | `the metadata digest has format version 2, expected 1` | Exits |
+| A coordinator on an empty directory, or one from before the finalization | Only `Waiting for a quorum`. The other coordinators log the cause, and `status` names it. | Stays out of the quorum |
+
+If an old server starts during `finalize`, exactly one succeeds: either the server joins and `finalize` fails, or the server is refused.

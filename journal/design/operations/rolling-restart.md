@@ -33,3 +33,17 @@ Single runs of real processes, with 200 ranges on each server, on 32 cores that 
 | The same | 200-280 | 60-186 s for each rack, and writes of up to 12 s. |
 
 The changes were not measured separately. Groups of more than three servers were not run.
+
+## Rules and figures of release 0.3.0
+
+`wait-ready` takes a node's configured host, with or without its domain, or its IP address. It keeps waiting while the name leads to another node.
+
+`drain` returns once the servers own no range, and `undrain` once they have about their share again. `undrain` does not wait for a server that is stopped
+or has a full disk, or with `balancing=false`. No write fails, and each pauses only while its range moves.
+
+`drain` refuses a group on several machines, and drains none of it, unless all its servers are in one rack, two other racks are in service, and no server of another rack
+is drained. Otherwise one file could have two replicas on stopped servers. The other servers take the group's load, so choose a group that they have
+capacity for. With only three racks, leave one server of the rack running, or the files of that time must be copied afterwards. A group needs coordinators of 0.3.0 or later, but its servers may be older.
+
+A group of three servers with 200 ranges each and little data took 24 to 49 s on one busy machine. Extrapolated, 300 servers take 8 to 17 minutes in groups of 15, and about 90 one at a time.
+Large memtables and slow starts add to that.

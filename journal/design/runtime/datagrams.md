@@ -86,3 +86,16 @@ Shares are of a server's profile in its second minute, without TLS.
 - The guess that datagrams would meet the client's target was wrong. Its system calls are a fifth of its CPU on either protocol.
 - Without TLS, a message relied on UDP's checksum, which IPv4 makes optional, and had no direction. A proxy that flipped a bit in 2% of the datagrams and returned another 2% to their sender caused 582 wrong answers in 25 s. With a CRC32C of the nonce and the message, it caused none. The CRC's cost was not measured.
 - Clients on JDK 25 silently stayed on TCP, because the code required `Unsafe` where it needed only a direct buffer. The launcher's options hid that from every benchmark.
+
+## Rules and figures of release 0.3.0
+
+Clients on Linux send small lingered writes over UDP, which saves a server CPU. If a firewall drops UDP, they use TCP by themselves.
+The server's `datagram` metrics count these requests and their losses. Set `net.core.rmem_max` to 4194304 or more, so that a short pause of a server loses none.
+
+Prefer CUBIC, which is Linux's default congestion control, on nodes and clients. Rowshard asks Linux not to double the retransmission timeout of its sparse connections, and that has no effect with BBR.
+
+### Changing IP addresses
+
+A node may restart with another IP address if it keeps its host name. A connection that an outdated DNS record leads to another node is refused, and is opened again.
+Nodes cache DNS answers for one second. A client's JVM caches them for 30 s by default, so while the name fails, the client also tries the IP address from which the server has joined.
+That needs a [finalized](../../../docs/operations/upgrade.md) cluster, a client of 0.3.0 or later that was connected before the change, and a route to that address. Otherwise requests to the server can wait for the cache and time out, so start the application with `-Dsun.net.inetaddr.ttl=1`.

@@ -58,3 +58,13 @@ and ZooKeeper sees only other members. It first expected election protocol 1, an
 - One misconfigured address must not fail rows that a failover will save, so at first a mismatch was retried until the deadline: 30 s for each
   call to a re-created cluster. Now calls fail once most bootstrap servers mismatch and every live server has failed in the last 10 s. If many
   known addresses are silent instead, that condition may never hold, and the error at the deadline names the cause.
+
+## Rules and figures of release 0.3.0
+
+The caller also names the node that it expects, by that node's advertised address. Any other node discards every request and answers with its own
+address. The caller then closes the connection, treats the expected node as unreachable, and resolves the name again for its next attempt.
+A handshake that names no node is accepted. A client sends one to a bootstrap address, until the map lists that address as a server's.
+For a coordinator, the caller adds that address's position in its `coordinators` setting. The position decides if the coordinator's own setting lacks the address.
+
+From cluster version 2, the map has the IP address from which each server registered. After that changes, a client's failing connections alternate between the server's name
+and that address, until the name works.

@@ -63,3 +63,17 @@ The relay ran every ready handshake in one iteration, which lasted seconds. Clie
 | Failed writes | 8,304 | 0 |
 
 A limit on concurrent handshakes was not built, because idle or distant peers would hold its slots. What remains is the handshakes' own CPU, and the 9,700 that still timed out.
+
+## Rules and figures of release 0.3.0
+
+Collect the logs of all nodes, because some lines come from others:
+
+| Command | Logged by | As |
+|---|---|---|
+| Refused for the caller's role | The node that refused it. After 128 refusals on one connection, only at each doubling of `refusal_count`. | `refused` |
+| `table flush` | Each server that flushes | `FlushRanges` |
+| The file transfers of a backup or restore | Each server that copies | `UploadPart`, `DownloadRuns` |
+| `declare-lost` without a quorum | Each coordinator | `Election` |
+| Failed in the client, as for an absent table | The active coordinator, if the client's report reaches it | `report_failure` |
+
+A command that times out before it reaches a node that could run it is not logged.

@@ -120,3 +120,8 @@ The background work is not halved. What remains is flat:
 
 Over half of this is per file and not per row. A production flush has three to five times the rows, so the equilibrium shape overstates both that cost and these gains. A new cluster deletes no run, and recycles none.
 The next step would be one file for the flushes of several ranges, which needs references to parts of files in manifests, repairs and purges.
+
+## Rules and figures of release 0.3.0
+
+A server keeps at most 128 recycled files of up to 4 MiB for 30 s, and at most an eighth of the [reserve](../../../docs/internals/lifecycle.md#full-disks) in total. It keeps none while less than twice the
+reserve is free, and a purge deletes them.
