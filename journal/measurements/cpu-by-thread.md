@@ -59,3 +59,20 @@ On 30 quiet VMs, `8d11fb85` then committed 38 groups a second.
 | The last thread hands over all batches | A relay that is busy with handshakes or large frames would delay the datagrams without a bound. |
 | The first thread takes the others' batches | What is still in the others' sockets would wait for a whole further interval. |
 | Only the last thread wakes the loop | The loop is often awake already. |
+
+## Before and after, on a dedicated machine
+
+`2ca916dc` and `f673a303` ran alternately on an EPYC guest, with three clusters of three servers at once, each on 10 cores with its generator. The second commit also has unrelated changes.
+The runs measured seconds 25 to 40 at 20,000 rows/s, so they include much compilation. Cells are the three runs in order. No answer was wrong.
+
+| Load | Figure | `2ca916dc` | `f673a303` |
+|---|---|---|---|
+| Fleet | Rows per CPU second | 13,508; 14,120; 14,631 | 14,465; 14,532; 13,378 |
+| | Client µs per row | 66; 46; 44 | 46; 47; 49 |
+| With 150 rows/s of 14,500 bytes, which use TCP | Rows per CPU second | 12,400; 13,244; 13,845 | 14,261; 14,197; 13,024 |
+| | Log groups/s of the cluster | 172; 174; 172 | 112; 113; 112 |
+| Servers that are stopped for 200 of every 400 ms | Rows per CPU second | 12,580; 13,560; 13,972 | 15,279; 15,068; 13,775 |
+| | Packets of the run, in millions | 2.07; 2.04; 2.03 | 1.81; 1.81; 1.82 |
+| | Write p99, ms | 239; 218; 217 | 212; 214; 213 |
+
+The medians of the rows per CPU second rose by 2, 7 and 11%, but all three pairs of ranges overlap. The fleet shape itself has no established gain. The counts of groups and packets are outside the noise.
