@@ -116,6 +116,9 @@ The counts do not depend on that load. The times do, so the last line is a contr
 **The first design was a sweep** of the whole cache, whenever a sixteenth of it was new. We expected it to be rare, but a few large append rows make that much in two seconds. It then visited 100,000 counters
 to find them, which cost half of the gain. The lists cost 40 bytes for each entry, so the cache holds about an eighth fewer counters.
 
+**The lists first were `HashSet`s, whose tables never shrink.** A run that had once filled the cache and kept one hot entry retained its whole table, outside the cache's weight. After 200 such runs, a cache of 8 MiB
+held 7.6 to 7.8 times its capacity. With fastutil's set, which shrinks, it holds 1.03 times. A put that also evicts costs 830 to 920 ns instead of 660 to 760 ns (three alternating runs, CPU time).
+
 A run with 45 s to live has ten loads a second, probably for false positives of Bloom filters. Its cache does not fill, so that shape gains nothing.
 The rise at second 990 is probably the shape's own: each server has one range of 100,000 counters, and its merge needs two copies of them, which exceed the cache.
 

@@ -8,7 +8,7 @@ import com.google.common.cache.RemovalNotification;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.storage.entry.HeapVersion;
 import io.rowshard.storage.run.RunCache.EntryId;
-import java.util.HashSet;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -28,6 +28,7 @@ final class EntryCache {
   /**
    * Each set is accessed only by the map's atomic updates, or after its removal. If an eviction
    * races with a put of the same ID, that entry may be unlisted, and is then evicted by recency.
+   * The sets must shrink, or each run with a hot entry would retain the table of its peak size.
    */
   private final ConcurrentMap<Long, Set<EntryId>> idsByRun = new ConcurrentHashMap<>();
 
@@ -62,7 +63,7 @@ final class EntryCache {
     idsByRun.compute(
         id.runId(),
         (runId, ids) -> {
-          Set<EntryId> updatedIds = ids == null ? new HashSet<>() : ids;
+          Set<EntryId> updatedIds = ids == null ? new ObjectOpenHashSet<>() : ids;
           updatedIds.add(id);
           return updatedIds;
         });
