@@ -66,3 +66,22 @@ A server that restarted with a full log ran out of heap in recovery. A limit of 
 ranges can hold the whole log. A server now estimates its share of the closed log, and recovers at most 0.35 of a log at once.
 The log is also limited to a sixth of the memory setting. The reproduction, `KILL_CLUSTER_WITH_FULL_LOGS` at 256 MiB, had
 failed three times of three, and then passed its one run.
+
+## Rules and figures of release 0.3.0
+
+### Recovery
+
+Each new owner fences all unsealed segments of the closed log, and decides each one's length:
+
+| Responses to the fence | Length |
+|---|---|
+| Any from the process that created the replica, or from its final record | The last LSN that this replica acknowledged |
+| Otherwise, each replica has returned its file or is declared lost | The longest valid prefix |
+| Anything else | Unknown. The ranges stay unavailable, and `rowshard status` names the missing replicas. |
+
+A replica that is declared lost still counts with the groups that it can read. The length of a sealed segment is in metadata.
+If metadata has fixed the log's end at its committed LSN, no length is needed, and any replicas that hold the groups suffice.
+
+Replay takes each LSN once, up to the first that no segment holds, or the log's `fenced_lsn`. It fails if that is not beyond every sealed segment and the
+manifest's `committed_lsn`, which the owner updates about once a second while it changes. The segments in the log's `accepted_segment_ids`
+are measured like unsealed ones, and replay skips those of their committed groups that no replica holds.

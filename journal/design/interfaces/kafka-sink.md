@@ -62,3 +62,16 @@ Parts that divide the current range map overlap or leave gaps if a range splits 
 | A plan that the first part stores in the cluster | Readers would need a write grant, and the plan a lifetime. |
 | A hash of the key | The default, because it needs nothing shared. Every part reads all rows. |
 | A saved range list | `--ranges`. Each row is read once. It is right with any list, so it needs no check against the cluster. |
+
+## Rules and figures of release 0.3.0
+
+The task's thread also fetches and parses the records, so it is the limit of one task. For a high rate, add tasks, and set `consumer.override.receive.buffer.bytes=-1` and `consumer.override.max.partition.fetch.bytes=4194304`.
+
+`kafka/run-benchmark NEW_DIRECTORY 500000 1 PUT INCREMENT KEYED_PUT` writes the same rows alternately with one Java client and with one task that has these settings and reads JSON.
+Three to five rounds ran with three servers, on 32 cores that other work kept busy.
+
+| Workload | Client, rows/s | Sink, rows/s | Ratio |
+|---|---|---|---|
+| Puts of 1 KB without keys | 134,000 to 163,000 | 118,000 to 146,000 | 0.83 to 0.99 |
+| Increments | 263,000 to 293,000 | 213,000 to 265,000 | 0.81 to 0.90 |
+| Puts of 1 KB with keys | 75,000 to 106,000 | 58,000 to 84,000 | 0.70 to 0.81 |

@@ -81,3 +81,13 @@ suppressed a replay at the end.
 - A load with pauses longer than the time to live splits its ranges again each time.
 - A new owner learns of deleted or corrupt replicas about 2 s after the open, and can merge a lost run before that.
 - Records of earlier releases do not say who chose a bound, so those bounds stay.
+
+## Rules and figures of release 0.3.0
+
+Under a time to live, ascending keys would leave empty ranges behind. Two neighbors therefore merge if each meets these conditions:
+
+- It is below an eighth of the split thresholds, and holds no [session](../../../docs/internals/admission.md#sessions) and no retained change.
+- It has had no write for 25 hours, or for the table's time to live if that is shorter.
+- The retention has ended for idempotency keys that a [purge](../../../docs/operations/backup.md#erasure) has hashed, or an [accepted loss](../../../docs/operations/lost-disk.md#repair-after-a-loss) has removed.
+
+No merge removes a bound from `table create` or `range split`.

@@ -93,9 +93,3 @@ Clients on Linux send small lingered writes over UDP, which saves a server CPU. 
 The server's `datagram` metrics count these requests and their losses. Set `net.core.rmem_max` to 4194304 or more, so that a short pause of a server loses none.
 
 Prefer CUBIC, which is Linux's default congestion control, on nodes and clients. Rowshard asks Linux not to double the retransmission timeout of its sparse connections, and that has no effect with BBR.
-
-### Changing IP addresses
-
-A node may restart with another IP address if it keeps its host name. A connection that an outdated DNS record leads to another node is refused, and is opened again.
-Nodes cache DNS answers for one second. A client's JVM caches them for 30 s by default, so while the name fails, the client also tries the IP address from which the server has joined.
-That needs a [finalized](../../../docs/operations/upgrade.md) cluster, a client of 0.3.0 or later that was connected before the change, and a route to that address. Otherwise requests to the server can wait for the cache and time out, so start the application with `-Dsun.net.inetaddr.ttl=1`.

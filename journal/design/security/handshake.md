@@ -68,3 +68,9 @@ For a coordinator, the caller adds that address's position in its `coordinators`
 
 From cluster version 2, the map has the IP address from which each server registered. After that changes, a client's failing connections alternate between the server's name
 and that address, until the name works.
+
+### Changing IP addresses
+
+A node may restart with another IP address if it keeps its host name. A connection that an outdated DNS record leads to another node is refused, and is opened again.
+Nodes cache DNS answers for one second. A client's JVM caches them for 30 s by default, so while the name fails, the client also tries the IP address from which the server has joined.
+That needs a [finalized](../../../docs/operations/upgrade.md) cluster, a client of 0.3.0 or later that was connected before the change, and a route to that address. Otherwise requests to the server can wait for the cache and time out, so start the application with `-Dsun.net.inetaddr.ttl=1`.

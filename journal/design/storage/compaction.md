@@ -127,3 +127,18 @@ the median gap. It keeps the widest: at most 4,096, one for eight rows, and 256 
 Runs select cells and rows by hash, so two samples show what the newer run hides. A row has its key's hash. A cell has the 64-bit MurmurHash3 finalizer of
 `31 × keyHash + nameHash`, with FarmHash Fingerprint64 for the name. The sample has the 64 cells and 64 rows with the least unsigned hash per byte, and the
 128 values, 128 tombstones and 128 row deletes with the least unsigned hash.
+
+Compaction has no settings. It divides the time to live into 20 *time windows*, and applies the first rule that matches a range:
+
+| Rule | When |
+|---|---|
+| Drop the oldest runs | All their entries have expired. |
+| Merge runs of similar size | There are 10 if their keys overlap, and up to 64 if not. |
+| Merge expired runs | An older cell with a future timestamp keeps them from being dropped. |
+| Merge a time window | It has ended with three or more runs. |
+| Remove garbage | A quarter of the data is overwritten or deleted, or 5% after three minutes without a write. |
+| Rewrite one run | Sessions or idempotency keys keep its expired entries. |
+
+Keys of a device and an ascending time are [cheapest](../../../docs/reference/performance.md#day-30) to compact. Overwritten rows take less than twice their live size, and [`table purge`](../../../docs/operations/backup.md#erasure) removes all garbage.
+
+Flushes compress with LZ4, and merges with zstd. A server runs two merges of up to 256 MiB and two larger ones at once. A range whose merges are 20 runs behind starts to refuse writes.
