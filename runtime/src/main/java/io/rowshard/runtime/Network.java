@@ -3,6 +3,7 @@ package io.rowshard.runtime;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -63,6 +64,11 @@ public interface Network {
   /** Returns the wall-clock time after which no peer accepts this process's TLS certificate. */
   default OptionalLong getCertificateExpiryMillis() {
     return OptionalLong.empty();
+  }
+
+  /** Returns the release version that handshakes name instead of the one in the jar's manifest. */
+  default Optional<String> getReleaseVersionOverride() {
+    return Optional.empty();
   }
 
   /** Returns the thread-safe allocator of frames and other short-lived buffers. */

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -53,6 +54,12 @@ final class ProcessNetwork implements Network {
         new SimulatedDatagramEndpoint(process, network, CLIENT_DATAGRAM_PORT);
     endpoint.setReceiver((datagram, sender) -> receiver.accept(datagram));
     return endpoint;
+  }
+
+  /** A frame's length affects its timing, so it must not depend on how the build was packaged. */
+  @Override
+  public Optional<String> getReleaseVersionOverride() {
+    return Optional.of("simulation");
   }
 
   @Override

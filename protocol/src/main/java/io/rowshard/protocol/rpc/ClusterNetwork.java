@@ -62,7 +62,7 @@ public final class ClusterNetwork implements Network {
     handshake =
         Handshake.newBuilder()
             .setClusterId(clusterId)
-            .setReleaseVersion(Release.VERSION)
+            .setReleaseVersion(network.getReleaseVersionOverride().orElse(Release.VERSION))
             .setMaxClusterVersion(ClusterVersion.LATEST.getNumber())
             .setCertificateExpiryMillis(network.getCertificateExpiryMillis().orElse(0))
             .setProtocolVersion(PROTOCOL_VERSION)

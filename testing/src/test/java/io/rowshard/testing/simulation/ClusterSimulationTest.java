@@ -107,4 +107,16 @@ final class ClusterSimulationTest {
     assertThat(RUNNER.runSeed(seed, ALL_FAULTS)).isEqualTo(first);
     assertThat(first.traceHash()).isNotZero();
   }
+
+  /** The manifest's version differs between class directories and jars, and with each commit. */
+  @Test
+  void handshakesDoNotDependOnThePackaging() {
+    Scenario scenario = new Scenario(1);
+
+    var status = scenario.simulation.await(scenario.getAdmin().getClusterStatus());
+
+    assertThat(status.getServersList())
+        .extracting(server -> server.getVersion())
+        .containsOnly("simulation");
+  }
 }
