@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.proto.RangeRecord;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,36 @@ class MapReferralTest {
         .extracting(RangeRecord::getRangeId)
         .doesNotContainAnyElementsOf(splitRangeIds)
         .hasSize(200 * SERVER_COUNT + splitRangeIds.size());
+  }
+
+  /** A newer peer's page can end at any version, and omits the entries that later ones replace. */
+  @Test
+  void coordinatorSendsItsCurrentMapAfterAFailedFetch() {
+    cluster.servers.forEach(server -> server.peerMapVersions = this::getPeerMapVersion);
+    cluster.runForSeconds(15);
+    for (ModelServer server : survivors) {
+      server.peerFetchNanos = MILLISECONDS.toNanos(200);
+      server.peerMapVersions =
+          peer -> {
+            server.peerMapVersions = null; // Its next watch accepts no referral.
+            return getPeerMapVersion(peer);
+          };
+    }
+    pauseLastRack();
+    cluster.simulation.runUntil(
+        () -> survivors.stream().anyMatch(server -> server.peerMapVersions == null),
+        Duration.ofSeconds(30));
+    cluster.runForSeconds(0.05);
+    long fetchedVersion = cluster.readCluster().getMapVersion();
+    List<Long> pageVersions = new ArrayList<>();
+    survivors.stream()
+        .filter(server -> server.peerMapVersions == null)
+        .forEach(server -> server.mapListener = page -> pageVersions.add(page.getVersion()));
+
+    cluster.addServer();
+    cluster.runForSeconds(1);
+
+    assertThat(pageVersions).isNotEmpty().allMatch(version -> version > fetchedVersion);
   }
 
   private long getPeerMapVersion(String address) {
