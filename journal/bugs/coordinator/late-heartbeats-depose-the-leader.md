@@ -8,6 +8,6 @@ six seconds after its start. Others resigned while a cluster started, at 585 aga
 **Cause:** A coordinator counted each log ID and each registering address for 5 s after one call, and five polls in 4 s decide a resignation. So a single stray call to a standby was enough.
 A starting server makes one such call, its first `Register`. After a partition they are most likely heartbeats of closed logs, which TCP retransmits late; no packet trace confirms that.
 
-**Fix:** A caller counts only from its second call within 5 s. A server that can reach only a standby repeats its calls more often than that.
+**Fix:** A caller counts for 5 s after each call that follows another within 15 s. The first version required two calls within 5 s. But a server without a log waits 3 s for each silent coordinator, so starting servers that reached only one standby never counted, and the leader stayed.
 
-**Test:** `IsolationMonitorTest.resignsOnlyForServersThatCallAStandbyRepeatedly`. The fix has not run on separate machines.
+**Test:** `IsolationMonitorTest.resignsOnlyForServersThatCallAStandbyRepeatedly` and `resignsForStartingServersThatReachOnlyOneStandby`. The fix has not run on separate machines.

@@ -7,21 +7,23 @@ import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.RegisterRequest;
 import io.rowshard.runtime.EventLoop;
 import java.time.Duration;
-import java.util.Collections;
 
 /**
  * The servers that have recently called this coordinator twice, whether it is active or a standby.
  * A single call may be an old one that a healed partition has delivered late.
  */
 final class CallingServers {
-  /** Longer than a server takes to try every coordinator. */
+  /** Longer than the interval of a server's heartbeats to a standby. */
   private static final Duration RETENTION = Duration.ofSeconds(5);
 
-  /**
-   * The keys are log IDs, and the client addresses of servers that have no log yet. The values are
-   * whether the caller has repeated its call.
-   */
+  /** Longer than a registration takes to try four silent coordinators, at 3 s each. */
+  private static final Duration MAX_REPETITION_INTERVAL = Duration.ofSeconds(15);
+
+  /** The keys are log IDs, and the client addresses of servers that have no log yet. */
   private final Cache<String, Boolean> callers;
+
+  /** Those of the {@link #callers} that count. */
+  private final Cache<String, Boolean> repeatingCallers;
 
   CallingServers(EventLoop loop) {
     Ticker ticker =
@@ -31,7 +33,9 @@ final class CallingServers {
             return loop.getMonotonicNanos();
           }
         };
-    callers = CacheBuilder.newBuilder().ticker(ticker).expireAfterWrite(RETENTION).build();
+    callers =
+        CacheBuilder.newBuilder().ticker(ticker).expireAfterWrite(MAX_REPETITION_INTERVAL).build();
+    repeatingCallers = CacheBuilder.newBuilder().ticker(ticker).expireAfterWrite(RETENTION).build();
   }
 
   /** Every running server repeats either its heartbeat or its registration, so only these count. */
@@ -44,10 +48,13 @@ final class CallingServers {
   }
 
   private void recordCaller(String key) {
-    callers.put(key, callers.getIfPresent(key) != null);
+    if (callers.asMap().put(key, true) != null) {
+      repeatingCallers.put(key, true);
+    }
   }
 
   int countServers() {
-    return Collections.frequency(callers.asMap().values(), true);
+    repeatingCallers.cleanUp();
+    return Math.toIntExact(repeatingCallers.size());
   }
 }

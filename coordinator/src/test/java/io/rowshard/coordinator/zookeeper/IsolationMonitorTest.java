@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.zookeeper;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -9,6 +10,8 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.ElectionStatus;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.Reachability;
+import io.rowshard.protocol.proto.RegisterRequest;
+import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
@@ -18,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -77,6 +81,34 @@ class IsolationMonitorTest {
     List<String> reasons = collectResignationReasons(plane);
 
     assertThat(!reasons.isEmpty()).as("reasons=%s", reasons).isEqualTo(expectsResignation);
+  }
+
+  /** A registration waits 3 s for each silent coordinator before it calls the standby again. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void resignsForStartingServersThatReachOnlyOneStandby(int coordinatorCount) {
+    ControlPlane plane = new ControlPlane(0, 0);
+    SimulatedProcess process = plane.getActiveCoordinator();
+    RpcChannel channel =
+        new RpcChannel(
+            process,
+            ClusterNetwork.createForNode(process.getNetwork(), ""),
+            plane.listStandbyAddresses().get(0));
+    RegisterRequest request =
+        RegisterRequest.newBuilder()
+            .setServer(ServerInfo.newBuilder().setClientAddress("server:1"))
+            .build();
+    for (int round = 0; round < 6; round++) {
+      process.schedule(
+          MILLISECONDS.toNanos(3_100L * (coordinatorCount - 1) * round),
+          () -> {
+            var unused = channel.call(Methods.REGISTER, request, SECONDS.toNanos(1));
+          });
+    }
+
+    assertThat(collectResignationReasons(plane))
+        .isNotEmpty()
+        .allMatch(reason -> reason.contains("call a standby"));
   }
 
   /** The leader calls the servers to read their clocks, and a standby to ping them. */
