@@ -98,6 +98,25 @@ it must also delete the former primary's unreplicated idempotency keys, which a 
 
 With `await.standby`, the sink waits on a second thread and commits the previous round's offsets. Waiting inside `preCommit` would stop consumption for two seconds in each round, and for the delivery timeout during an outage of the standby.
 
+## An independent test of the promotion and the rejoin
+
+**`waitUntilStandbyApplied` confirmed lost writes.** Each call looked the table up by name. After a promotion, a rejoin and a switchover back, that name is a primary again, without the writes of the loss window.
+A client that had outlived all three then waited successfully, so a paused Kafka task, which repeats its failed wait at each commit, would have committed their offsets. `StandbyScenarioTest` reproduces the wait.
+A client's waits now stay with the table ID that it knew at the first one. Remembering only the IDs of failed waits would have missed a process that was suspended between its flush and its wait.
+The cost is that a client must reconnect to wait for a table that was dropped and created again.
+
+Two local clusters then ran about 3,500 puts and keyed increments a second, with splits and purges, until all processes of the primary were killed. The replay began at the printed time.
+
+| Clocks that were 10 minutes ahead | Events | Lost rows | First loss after the window's start | Wrong counters of 500 |
+|---|---|---|---|---|
+| None | 256,360 | 596 | 56 ms | 0 |
+| The primary's | 103,100 | 640 | 57 ms | 0 |
+| The standby's | 112,680 | 372 | 9 ms | 0 |
+| Both, which is the stated limit | 100,920 | 688 | -600 s | 371 |
+
+The command's own machine could correct the last case while the standby's clocks are still ahead, as a third clock. That is not built, and would not help after their correction.
+With a standby that was patched to skip some rows, `verify` named those rows under load. It found no difference otherwise, also while cells of up to 10 MiB expired.
+
 ## Where the primary's CPU goes
 
 This is async-profiler on one of three servers, for 45 s at 20,000 rows/s with a standby, at a load average near 100. Without the JIT compiler, it has 18,500 samples.
