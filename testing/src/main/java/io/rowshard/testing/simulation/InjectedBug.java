@@ -477,7 +477,7 @@ enum InjectedBug {
               "startRecord",
               "{ record.clear($1); record.setCellTime($3); }");
       case NEW_IDENTITY_BEFORE_FINALIZATION ->
-          replaceUses("coordinator.service.WatchService", "sendResponse", "getNumber", "$_ = 2;");
+          replaceUses("coordinator.service.WatchService", "createHeader", "getNumber", "$_ = 2;");
       case NEW_METADATA_BEFORE_FINALIZATION ->
           prependCode("coordinator.metadata.Metadata", "raiseFormatVersion", "$1 = 5;");
       case UNLIMITED_SWITCHES ->
