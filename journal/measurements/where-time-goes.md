@@ -175,3 +175,5 @@ The same load and faults as before, with generators of 4 cores. It saved 370 mil
 3. At full size: how many running servers does the new policy evict, and does a rack's loss fail a write?
 
 Above 256 machines, their network delays the first packets between two that have been idle for 30 s, by up to seconds. So in every run on 300 servers, a new follower or a log's holder may be slow for a reason that a real network lacks. We did not separate that.
+
+After the first of those runs at full size, a tester changed the deferred assignments, and the datagram timeouts and the coordinators' resignations changed too. Only the full size defers assignments, so it runs again on the final product.
