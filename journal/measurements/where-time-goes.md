@@ -162,7 +162,7 @@ The same load and faults as before, with generators of 4 cores. It saved 370 mil
 - **Running servers were evicted about 30 times before the rack's loss, against about 12.** Over the whole run, the cause was `SEVERE_DELAY` or `SHED_TIMEOUT` in 35 cases. The median generator's p99 rose from 86 to 188 ms.
   The two runs had different hosts, so we cannot say how much of that is the stricter shedding.
 
-## What stands in the way
+### What stood in the way
 
 1. **The health policy on noisy hosts.** It sheds about 15 times in three minutes on 30 servers and 92 times on 300. An emptied server looks healthy, so the policy forgets what it had learned when a rack fails.
 2. **Counters whose ranges are still opening** are the last to finish after a rack's loss, and cold reads are after a restart.
@@ -177,3 +177,51 @@ The same load and faults as before, with generators of 4 cores. It saved 370 mil
 Above 256 machines, their network delays the first packets between two that have been idle for 30 s, by up to seconds. So in every run on 300 servers, a new follower or a log's holder may be slow for a reason that a real network lacks. We did not separate that.
 
 After the first of those runs at full size, a tester changed the deferred assignments, and the datagram timeouts and the coordinators' resignations changed too. Only the full size defers assignments, so it runs again on the final product.
+
+## Thirty servers with the learned capacities
+
+Three single runs on two clusters guided the [policy](../design/failover/cpu-pressure.md). Then 1a56ca9f and 44e55107 alternated on a third, in this order. Stalls are in seconds, for puts, for counters and reads, and for other ranges.
+The server that lost power started again 8 s later, and 17 s before the rack was cut off. The last column is the time from the start of all nodes until the p99 stayed under 500 ms.
+
+| Commit | Withheld: median; 90% | Median p99, ms | One power cut | A rack is cut off | Failed writes | Rows per CPU second, with the faults | Restart, s |
+|---|---|---|---|---|---|---|---|
+| 1a56ca9f | 4%; 26% | 377 | 1.2; 1.8; 2.7 | 3.3; 9.4; 3.7 | 36 | 8,521 | 36 |
+| 44e55107 | 5%; 17% | 78 | 0.9; 1.0; 1.0 | 5.0; 4.8; 4.9 | 0 | 8,592 | 28 |
+| 1a56ca9f | 4%; 12% | 106 | 1.7; 2.0; 0.9 | 2.8; 9.1; 2.7 | 1 | 8,763 | 34 |
+| 44e55107 | 6%; 19% | 94 | 1.0; 0.9; 1.3 | 4.6; 4.0; 4.5 | 0 | 8,612 | 24 |
+| 1a56ca9f | 4%; 16% | 61 | 1.7; 2.7; 1.0 | 2.9; 8.0; 2.1 | 30 | 8,588 | 35 |
+| 44e55107 | 4%; 9% | 82 | 1.5; 1.0; 1.3 | 4.4; 4.0; 4.2 | 0 | 8,760 | 28 |
+| 44e55107, without the single power cut | 4%; 29% | | | 2.9; 3.7; 2.6 | 13,642, with the racks losing power in turn | 8,747 | |
+
+- **The slow survivors are gone, and a cold one is last now.** In the first run of 44e55107, the restarted server went from 4 to 139 ranges. Its event loop then ran for 35 to 50% of the time and waited for a core for the rest, while its compilers took more than half a core. Its row counter passed its backlog 5 s after the cut, when the slowest writes ended. The last row has no such server, and its puts are as fast as the release's.
+- The release gives that server as many ranges, and stalls less. We do not know why. Its ranges open 3 s later, and its optimizing compiler has the normal priority; neither was tested.
+- The window of the single power cut is 22 s, so it includes unrelated stalls. In the fault's own two seconds, one earlier run had 0.49, 0.72 and 0.18 s, which meets the targets.
+- The restart rack by rack failed 369 writes in an earlier run, and up to 1.08 million before the change of the spread. Its outage is 7 s longer than that of the other runs, and a write has 30 s.
+- On hosts that withheld 16% from the median server and 50% at 90%, aa06cef8 failed 2,060 writes after the restart of all nodes. The release did not run there.
+- **Rows per CPU second equal the release's** in these runs, which are mostly cold code and faults. The client used 110 µs for a row, against 103.
+
+## Commits 0589eb3d and 38002e42 on 300 servers
+
+The same load and faults as before, with coordinators of 4 cores instead of 2. Neither run failed a write or had a wrong answer. They had different hosts, and the second had some older processors.
+The results of 16 generators of the first were collected too early for the merged report, so its figures come from the logs of all 150. Parentheses have that run.
+
+| Phase | Limit | Half | 90% | Last | Where the time went, up to 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| CPU that the hosts withheld from a server | 0 | 3.2% (2.7) | 16% (15) | 45% (40) | | |
+| One write: each server's p99 by the probe | 7 ms | 69 ms (44) | 215 ms (113) | 1,193 ms (679) | The mean inside the median server is 15 ms (11) | Three of the slowest nine were evicted in that window |
+| One write of the load: each generator's median p99 | 0 | 74 ms (53) | 98 ms (66) | 819 ms (1,180) | | Nine generators (six) were above 150 ms, and set the whole load's **279 ms** |
+| Server CPU | 0.27 cores | 0.48 (0.43) | 0.55 (0.52) | 0.65 (0.68) | The median VM, at 7,900 rows/s: 0.33 computing, 0.15 in system calls, **1.12 sending** in the VM's network | The quantiles are sums of those of user and kernel time |
+| One eviction: from it to a new owner's last open | 0.1 s | 0.45 s | 0.64 s | 0.79 s | **The log read 392 ms**, beside a fence of 47; tail 15, replay 10 | The longest log read took 597 ms |
+| A power cut: each generator's longest stall of those puts | 0.3 s | 1.1 s (1.4) | 1.3 s (1.8) | 4.2 s (3.3) | Detection, the log read, then the clients' map | Not separated |
+| A rack of 100: from the first eviction to a new owner's last open | The partition's spread, and 0.6 s | 5.8 s (5.2) | 7.1 s (5.7) | 9.7 s (6.4) | **The evictions spread over 5.8 s** (4.5), as the partition reached the machines. Log reads took 1.8 s (1.1) | The longest log read took 4.0 s (1.7) |
+| The same: each generator's longest stall | 5 s | 9.9 s (8.2) | 10.5 s (8.9) | 17.4 s (10.3) | It was 19.7 s, with [5 s of waits for the coordinator](../design/failover/failover-at-300.md) | Not separated |
+
+Slowness caused 29 evictions (17), and servers shed load 177 times (122). About 30 s after the rack's loss, three survivors (one) were evicted for a stalled log. The coordinator's loop used 0.65 cores (0.57).
+It resigned needlessly when the rack returned, as it did in one run on 30 servers.
+
+## What stands in the way
+
+1. **Evictions of starved servers.** There is one every 6 s at full size, and each stalls its ranges for about a second. So no window of 22 s meets the target of 1 s for other ranges.
+2. **Cold code.** A restarted server needs more than its two cores while it compiles, which sets the stall after a rack's loss on 30 servers, and the time after a restart of all.
+3. **The survivors of a rack have little spare CPU** on these VMs, whose network costs twice as much as the server.
+4. **The log read** is still nine tenths of one server's recovery.

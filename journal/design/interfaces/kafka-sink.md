@@ -75,3 +75,7 @@ Three to five rounds ran with three servers, on 32 cores that other work kept bu
 | Puts of 1 KB without keys | 134,000 to 163,000 | 118,000 to 146,000 | 0.83 to 0.99 |
 | Increments | 263,000 to 293,000 | 213,000 to 265,000 | 0.81 to 0.90 |
 | Puts of 1 KB with keys | 75,000 to 106,000 | 58,000 to 84,000 | 0.70 to 0.81 |
+
+With the exact JSON converter, at `2ca916dc`, the ratios were 0.84, 0.88 and 1.34 for puts without keys, and 0.88, 0.90 and 0.77 for increments. Puts with keys had 0.77, 0.81 and 1.03, and in a second run 0.97, 0.83 and 0.88.
+The load average was 20 to 100, and the ratios above 1 are rounds that slowed the Java client. So every median meets the target of 0.8, and two of twelve rounds miss it.
+Of 366 samples of the task's thread, Connect's conversion had 178, the consumer 56, the client's `tryWrite` 40, and the sink's own code 86. We changed nothing.
