@@ -177,4 +177,5 @@ Add each new design entry or measurement to the index below.
 - [What broke at each size](measurements/scale.md)
 - [Server CPU at the fleet shape, and the highest rate](measurements/server-cpu.md)
 - [Server CPU on thirty machines, by thread](measurements/cpu-by-thread.md)
+- [The CPU figures of 0.3.0](measurements/final-cpu.md)
 - [Where the time goes at full size](measurements/where-time-goes.md)

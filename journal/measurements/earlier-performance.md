@@ -330,3 +330,61 @@ The same load shows what the fixes of 0.2.0 cost, in three alternating runs on 3
 |---|---|---|
 | Rows per server CPU second | 16,593; 13,670; 14,864 | 18,491; 13,428; 15,397 |
 | Write p99, ms | 4.9; 8.5; 5.0 | 3.8; 13; 4.8 |
+
+## Day 30 during the work on 0.3.0
+
+These figures are **modelled, not measured**: [`bench model`](../../docs/internals/benchmark.md#model-of-retained-data) at commit `6b261387`, for a time to live of 30 days.
+
+| Options | Rewrites per row | Stored bytes per live row | Rows per server CPU second (target 18,000) |
+|---|---|---|---|
+| None | 1.99 | 501 | **13,016** |
+| `--cold-redundancy 3`, as below nine machines | 1.99 | 978 | **12,894** |
+| `--unordered-keys` | 3.77 | 501 | **8,338** |
+
+For a [run of 30 minutes](../design/storage/background-cpu.md#day-30) with flushes of production size, the model was **17% too high**: it omits scans and the rewriting of append rows.
+
+The measured counterpart shortens the time to live to 45 s, with smaller flushes. Commit `adfeb853`, three alternating runs on 15 cores:
+
+| Figure | Rowshard | HBase 2.6.4, saturated | Target |
+|---|---|---|---|
+| Rows per server CPU second | 11,693 (10,934-12,181), or **3.6x** | 3,268 (3,218-3,318) | 6x |
+| The model's, for this run | 11,902 | | Within 15% |
+| Write p99, ms | 5.9 (5.7-6.4) | 2,818 (1,417-3,162) | 20 |
+| Get p99, ms | **16.6** (16.2-17.7) | 2,114 (1,057-2,261) | 15 |
+
+```sh
+benchmark-hbase/compare run --dir /tmp/compare --output results --server-cpus 0-14 --client-cpus 16-31 \
+  --rowshard-set server.max-log-size=3MiB --hbase-set hbase.hregion.memstore.flush.size=4194304 \
+  --load 'eq=--shape equilibrium --time-to-live 45 --ranges-per-server 10 --ramp 30 --warm-up 70 --duration 20 --verify-delay 1'
+```
+
+With `--rate 16000` on 12 servers, that shape stored 539 to 543 bytes per live put at a time to live of 600 s, and **572 to 576** at 200 s. The target is 550.
+Both exclude logs, and are single runs of commit `ba134eb4` on a busy machine.
+
+## A new cluster during the work on 0.3.0
+
+Each commit and release 0.2.0 (`1a56ca9f`) ran alternately, three times each, with several clusters of three servers at 20,000 rows/s at once. The fleet shape is commit `116c4c6c`, with 5 cores for each cluster
+and 5 for each generator. The host withheld CPU in two runs of 0.2.0; against the third, the ratios are 1.06x and 0.84x. The shortened equilibrium is commit `695f53ab`, with 8 and 8 cores.
+
+| Shape | Figure | 0.3.0 | 0.2.0 | Target |
+|---|---|---|---|---|
+| Fleet | Rows per server CPU second | 18,489 (18,448-19,306), or **1.16x** | 15,946 (15,607-17,494) | 1.4x |
+| | The same without UDP | 17,041 (16,979-17,703) | | |
+| | The same with TLS | 16,317 (16,247-17,778), or **12%** less | 13,468 (13,135-15,684) | 10% |
+| | Client CPU per row, µs | 41 (40-41), or **0.78x** | 52 (49-54) | 0.6x |
+| | Write p99, ms | 4.5 (3.4-5.1) | 5.9 (4.4-6.2) | |
+| | Get p50, ms | 1.4 (1.3-1.4) | 5.1 (4.8-5.3) | |
+| | Get p99, ms | 8.2 (7.6-9.2) | 13.3 (12.1-14.3) | |
+| Equilibrium | Rows per server CPU second | 13,034 (12,582-14,509), or **1.07x** | 12,168 (11,107-12,710) | 1.5x |
+| | Write p99, ms | 3.3 (2.7-4.0) | 7.1 (5.4-13.5) | |
+| | Get p99, ms | 14.5 (13.8-14.5) | 26.4 (20.0-26.4) | |
+
+```sh
+options='--java-option=-XX:+UseParallelGC --java-option=-Xms4g --verify-delay 1'
+bin/rowshard bench $options --ramp 10 --warm-up 65 --duration 25 --verify sampled
+# On a cluster that was started with --set server.max-log-size=3MiB:
+bin/rowshard bench $options --shape equilibrium --time-to-live 45 --ranges-per-server 10 --ramp 25 --warm-up 65 --duration 25
+```
+
+The roofline is about 26,600 rows per CPU second. Half of that CPU is RPC: `benchmark/roofline/measure` finds 23.6 µs per request for a Netty server that only acknowledges over TCP.
+UDP gains 9% on loopback, but showed [no gain](../design/runtime/datagrams.md#thirty-servers-the-relays-gained-nothing) in one run on separate machines.
