@@ -83,6 +83,37 @@ class IsolationMonitorTest {
     assertThat(!reasons.isEmpty()).as("reasons=%s", reasons).isEqualTo(expectsResignation);
   }
 
+  /**
+   * An evicted server sends a heartbeat of its closed log when a partition heals, and registers
+   * with a new log. TCP retransmits an earlier heartbeat of the closed log 9 s later.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "callers are counted by log ID, so a server's closed log counts as another server",
+      withExceptions = MultipleFailuresError.class)
+  void leaderStaysActiveIfAStandbyReceivesALateHeartbeatOfAClosedLog() {
+    ControlPlane plane = startPlaneWithUnansweredCalls(0);
+    SimulatedProcess process = plane.getActiveCoordinator();
+    RpcChannel channel =
+        new RpcChannel(
+            process,
+            ClusterNetwork.createForNode(process.getNetwork(), ""),
+            plane.listStandbyAddresses().get(0));
+    HeartbeatRequest closedLogHeartbeat = HeartbeatRequest.newBuilder().setLogId(100).build();
+    for (long delayMillis : List.of(10_500L, 19_500L)) {
+      process.schedule(
+          MILLISECONDS.toNanos(delayMillis),
+          () -> {
+            var unused = channel.call(Methods.HEARTBEAT, closedLogHeartbeat, SECONDS.toNanos(1));
+          });
+    }
+
+    List<String> reasons = collectResignationReasons(plane);
+
+    assertThat(reasons).isSubsetOf("4 servers call a standby, but only 3 reach this coordinator");
+    assertSoftly(softly -> softly.assertThat(reasons).as("resignations").isEmpty());
+  }
+
   /** A registration waits 3 s for each silent coordinator before it calls the standby again. */
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
