@@ -10,4 +10,7 @@ A starting server makes one such call, its first `Register`. After a partition t
 
 **Fix:** A caller counts for 5 s after each call that follows another within 15 s. The first version required two calls within 5 s. But a server without a log waits 3 s for each silent coordinator, so starting servers that reached only one standby never counted, and the leader stayed.
 
-**Test:** `IsolationMonitorTest.resignsOnlyForServersThatCallAStandbyRepeatedly` and `resignsForStartingServersThatReachOnlyOneStandby`. The fix has not run on separate machines.
+**Test:** `IsolationMonitorTest.resignsOnlyForServersThatCallAStandbyRepeatedly` and `resignsForStartingServersThatReachOnlyOneStandby`.
+
+**What remains:** On separate machines, the leader still resigned in two of five runs after a rack had returned, and a standby was active 1.0 and 1.4 s later. Two late heartbeats of a closed log within 15 s count as a caller, beside that server's new log.
+Counting servers instead of logs would end that. `leaderStaysActiveIfAStandbyReceivesALateHeartbeatOfAClosedLog` is the expected failure.

@@ -15,3 +15,10 @@ if the disks that it filled leave one rack with space. Skipping the check in tha
 **Tests.** `ClientPauseScenarioTest` and `FaultIsolationScenarioTest`, which also requires that an unexplained refusal is reported.
 
 **Still reported.** If the second of three racks is full and the third is cut off from the other servers, writes stall for 10 s in a scripted run. That stall is real, so the check keeps it. No random seed has shown it. `FaultIsolationScenarioTest` has an expected failure for it.
+
+## Overlapping requests for a cursor
+
+**Seed 4002963, `WRONG_CHANGE`.** A cursor from `LATEST` seemed to deliver a write that had been saved before its request. The servers had answered its request from second 4.09 on, and the write was saved at 4.32.
+The consumer's client then closed, so the consumer sent a second request at 5.04 through the next client. The closing client's request finished first, and supplied the cursor, but the history kept the tick of the later request.
+
+**Fix.** The history keeps the tick of the request whose cursor is used. The check is unchanged, and the seed passes.

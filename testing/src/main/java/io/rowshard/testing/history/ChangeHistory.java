@@ -57,13 +57,14 @@ public final class ChangeHistory {
     this.wallClock = wallClock;
   }
 
-  /** Records that the cursor is about to be requested. */
-  public synchronized void recordRequest() {
-    requestTick = recorder.takeTick();
+  /** Returns the tick of a request for a cursor that is about to be sent. Requests can overlap. */
+  public long takeRequestTick() {
+    return recorder.takeTick();
   }
 
-  /** Records that the cursor has been created. */
-  public synchronized void recordStart() {
+  /** Records that the request of {@code requestTick} has created the cursor. */
+  public synchronized void recordStart(long requestTick) {
+    this.requestTick = requestTick;
     startTick = recorder.takeTick();
   }
 

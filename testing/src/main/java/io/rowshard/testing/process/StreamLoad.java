@@ -82,11 +82,11 @@ final class StreamLoad implements AutoCloseable {
 
   private ChangeCursor createCursor(String table, StartPosition start, ChangeHistory history) {
     AtomicReference<ChangeCursor> cursor = new AtomicReference<>();
-    history.recordRequest();
+    long requestTick = history.takeRequestTick();
     Waits.retryUntilSuccess(
         "a cursor of " + table + " is created",
         () -> cursor.set(client.createChangeCursor(table, start)));
-    history.recordStart();
+    history.recordStart(requestTick);
     return requireNonNull(cursor.get());
   }
 

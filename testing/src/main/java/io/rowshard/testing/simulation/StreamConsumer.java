@@ -157,12 +157,12 @@ final class StreamConsumer {
   private void createCursor(ClientCore current) {
     if (!isCreating) {
       isCreating = true;
-      history.recordRequest();
+      long requestTick = history.takeRequestTick();
       context.observeCall(
           current.getStreams().createCursor(table, start),
           cursor -> {
             if (!hasCursor()) {
-              history.recordStart();
+              history.recordStart(requestTick);
               replaceParts(List.of(cursor));
             }
           },
