@@ -24,3 +24,9 @@ The trial therefore did not cover the systemd unit, racks, host names or a coord
 | The certificates are created with `rowshard` one step before it is installed. | The step names `bin/rowshard` of the checkout. |
 | Security said "Clients have no quotas", which suggested that there are none. | It links to the quotas of tables. |
 | `declare-lost` without `--yes` ends with `error:` and status 2, where the page promised only a report. That page also omitted the runbook's final `wait-replicated`. | The page has both. |
+
+## The quick starts of the gateway and the Kafka sink
+
+A model followed both once, at commit `d4d97d6f`, and no step failed: the Python program printed `7` twice, the Node example `cents=5050` twice, `grpcurl` listed both rows, and the sink counted 250 cents and 1 trip for a trip that was sent twice.
+It used other data directories and conda-forge's `grpcio`, and ran the broker and the Connect worker from the Maven jars of Kafka 4.4.0 with a small Java producer, so Kafka's own shell scripts were not covered.
+The sink's page did not say how to build the archive in which its commands run, and now does.
