@@ -42,7 +42,8 @@ The standby lacked 566 saved rows, all inside the loss window: the first was sav
 
 **Of 116 reproductions of earlier bugs, 115 passed, and one failed in its set-up.** That one checks the window of `accept-loss`, and needs a log that changes its holders, which did not happen.
 A copy with more batches failed in its set-up too. A second copy paused a follower to force the change, and passed in 10 of 12 runs. In one, the segment to corrupt had already been deleted.
-In the other, no loss was reported and the range was readable, probably because it had been flushed; that run did not print its row count, so a loss is not excluded.
+In the other, no loss was reported and the range was readable, probably because it had been flushed; that run did not print its row count, so it shows nothing by itself.
+Six further runs flushed the range, and kept one holder of its run. They gave the same picture, no window and a readable range, and each had all 802 rows.
 
 **Two scenarios of latency ran once each,** at a load average of 50 to 70, without a failed write or a wrong answer. A starved server was evicted, and the write p99 was below 150 ms again after 2 s.
 During one table's burst, another table's read p99 was 1,278 ms, which misses the target of 100 ms and is a [known issue](../../../docs/reference/known-issues.md).
