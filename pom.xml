@@ -6,7 +6,7 @@
 
   <groupId>io.rowshard</groupId>
   <artifactId>rowshard-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A replicated, range-partitioned row store for many concurrent writers.</description>
 

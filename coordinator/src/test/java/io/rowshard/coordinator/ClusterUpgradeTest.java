@@ -23,7 +23,11 @@ final class ClusterUpgradeTest {
       AdminRequest.newBuilder().setFinalizeUpgrade(Empty.getDefaultInstance()).build();
   private static final RegisterRequest OLD_REGISTRATION =
       RegisterRequest.newBuilder()
-          .setServer(ServerInfo.newBuilder().setClientAddress("old:1").setPeerAddress("old:2"))
+          .setServer(
+              ServerInfo.newBuilder()
+                  .setClientAddress("old:1")
+                  .setPeerAddress("old:2")
+                  .setMaxClusterVersion(2))
           .setToken(7)
           .build();
 
@@ -43,10 +47,10 @@ final class ClusterUpgradeTest {
     cluster.runCommand(FINALIZE);
 
     assertThat(cluster.readCluster())
-        .returns(5, ClusterRecord::getFormatVersion)
-        .returns(2, ClusterRecord::getClusterVersion)
+        .returns(6, ClusterRecord::getFormatVersion)
+        .returns(3, ClusterRecord::getClusterVersion)
         .returns(mapVersion, ClusterRecord::getMapVersion);
-    assertThat(cluster.getStatus().getClusterVersion()).isEqualTo(2);
+    assertThat(cluster.getStatus().getClusterVersion()).isEqualTo(3);
   }
 
   @Test
@@ -71,7 +75,7 @@ final class ClusterUpgradeTest {
 
   @Test
   void olderCoordinatorPreventsFinalization() {
-    cluster.store.lastMemberVersion = ClusterVersion.V1;
+    cluster.store.lastMemberVersion = ClusterVersion.V2;
     assertRefused("coordinator coordinator-2:7000 runs an older release");
   }
 
@@ -81,7 +85,7 @@ final class ClusterUpgradeTest {
     ClusterRecord expected = cluster.readCluster();
 
     assertThatThrownBy(() -> cluster.callAndWait(Methods.REGISTER, OLD_REGISTRATION))
-        .hasMessageContaining("finalized at cluster version 2");
+        .hasMessageContaining("finalized at cluster version 3");
 
     assertThat(cluster.readCluster())
         .returns(expected.getLastServerId(), ClusterRecord::getLastServerId)
@@ -109,13 +113,13 @@ final class ClusterUpgradeTest {
     assertThat(List.of(finalization, registration)).allMatch(CompletableFuture::isDone);
     assertThat(registration.isCompletedExceptionally()).isEqualTo(finalizesFirst);
     assertThat(finalization.isCompletedExceptionally()).isEqualTo(!finalizesFirst);
-    assertThat(cluster.readCluster().getClusterVersion()).isEqualTo(finalizesFirst ? 2 : 0);
+    assertThat(cluster.readCluster().getClusterVersion()).isEqualTo(finalizesFirst ? 3 : 0);
   }
 
   private ModelServer rollBackServer() {
     cluster.getServerProcess(0).kill();
     ModelServer server = cluster.startServer(0);
-    server.setMaxClusterVersion(ClusterVersion.V1);
+    server.setMaxClusterVersion(ClusterVersion.V2);
     cluster.runForSeconds(2);
     return server;
   }

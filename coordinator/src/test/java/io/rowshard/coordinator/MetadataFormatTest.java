@@ -198,6 +198,16 @@ class MetadataFormatTest {
   }
 
   @Test
+  void clusterRecordOfFormat6HasClusterVersion3() throws IOException {
+    Map<String, ByteString> entries = new HashMap<>(readFixture(4));
+    entries.merge(MetadataKeys.CLUSTER, ByteString.fromHex("0806" + "c03e03"), ByteString::concat);
+
+    assertThat(new Metadata(entries, new Random(1), 1 << 30))
+        .returns(ClusterVersion.V3, Metadata::getClusterVersion)
+        .returns(false, Metadata::hasWrites);
+  }
+
+  @Test
   void firstSnapshotRaisesTheVersion() throws IOException {
     TableRecord.Builder table =
         TableRecord.parseFrom(
@@ -260,8 +270,8 @@ class MetadataFormatTest {
     Map<String, ByteString> entries =
         Map.of(
             MetadataKeys.CLUSTER,
-            ClusterRecord.newBuilder().setFormatVersion(6).build().toByteString());
+            ClusterRecord.newBuilder().setFormatVersion(7).build().toByteString());
     assertThatThrownBy(() -> new Metadata(entries, new Random(1), 1 << 30))
-        .hasMessageContaining("format_version=6");
+        .hasMessageContaining("format_version=7");
   }
 }

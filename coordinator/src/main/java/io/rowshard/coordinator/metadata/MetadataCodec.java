@@ -13,8 +13,11 @@ import java.util.Map;
 
 /** Decodes stored records. A coordinator that cannot read its metadata must stop. */
 public final class MetadataCodec {
-  /** The format of cluster version 2. Only a finalization or a new cluster stores it. */
-  static final int FORMAT_VERSION = 5;
+  /** The format of cluster version 3. Only a finalization or a new cluster stores it. */
+  static final int FORMAT_VERSION = 6;
+
+  /** The format of cluster version 2. */
+  static final int CLUSTER_VERSION_2_FORMAT_VERSION = 5;
 
   /** The format of cluster version 1, once the metadata has held a snapshot or a restored table. */
   static final int SNAPSHOT_FORMAT_VERSION = 4;

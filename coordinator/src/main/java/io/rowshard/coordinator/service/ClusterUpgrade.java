@@ -32,7 +32,8 @@ final class ClusterUpgrade {
 
   /** {@code status} describes the present state of {@code metadata} and of the coordinators. */
   static void finalizeUpgrade(Metadata metadata, ClusterStatus status) throws RpcException {
-    if (metadata.getClusterVersion() == ClusterVersion.LATEST) {
+    ClusterVersion previousVersion = metadata.getClusterVersion();
+    if (previousVersion == ClusterVersion.LATEST) {
       return;
     }
     String refusal = UpgradeBlockers.findRefusal(status);
@@ -40,7 +41,7 @@ final class ClusterUpgrade {
       throw new RpcException(Code.INVALID_ARGUMENT, refusal);
     }
     metadata.raiseClusterVersion();
-    VersionMigrations.applyMigrations(metadata);
+    VersionMigrations.applyMigrations(metadata, previousVersion);
     LOG.info("Finalizing the upgrade at cluster_version={}", ClusterVersion.LATEST.getNumber());
   }
 }

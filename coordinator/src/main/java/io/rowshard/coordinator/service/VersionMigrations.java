@@ -1,21 +1,21 @@
 package io.rowshard.coordinator.service;
 
 import io.rowshard.coordinator.metadata.Metadata;
-import java.util.List;
-import java.util.function.Consumer;
+import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.Feature;
 
 /**
- * The one-time changes of the metadata from cluster version 1 to 2. They commit in the transaction
- * that raises the version, and a server applies both in one step. A new cluster needs none.
+ * The one-time changes of the metadata that a new cluster version needs. They commit in the
+ * transaction that raises the version, and a server applies both in one step. A new cluster needs
+ * none.
  */
 final class VersionMigrations {
-  private static final List<Consumer<Metadata>> MIGRATIONS =
-      List.of(SnapshotService::migrateRestoredTables);
-
   private VersionMigrations() {}
 
-  /** {@code metadata} already has the new version. */
-  static void applyMigrations(Metadata metadata) {
-    MIGRATIONS.forEach(migration -> migration.accept(metadata));
+  /** {@code metadata} already has the latest version, which can be several above the previous. */
+  static void applyMigrations(Metadata metadata, ClusterVersion previousVersion) {
+    if (!previousVersion.isEnabled(Feature.RESTORE_ORIGIN_RULES)) {
+      SnapshotService.migrateRestoredTables(metadata);
+    }
   }
 }

@@ -78,10 +78,10 @@ class MetadataDigestTest {
 
   @Test
   void digestOfALaterVersionIsRefused() {
-    nodes.get(MetadataTree.DIGEST)[0] = 3;
+    nodes.get(MetadataTree.DIGEST)[0] = 4;
     assertThatThrownBy(() -> MetadataDigest.verifyNodes(nodes))
         .isInstanceOf(UnsupportedOperationException.class)
-        .hasMessageContaining("format version 3");
+        .hasMessageContaining("format version 4");
   }
 
   @Test

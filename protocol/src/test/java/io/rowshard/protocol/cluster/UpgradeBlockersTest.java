@@ -17,8 +17,8 @@ final class UpgradeBlockersTest {
                 servers { server { client_address: 'a' state: DECOMMISSIONED live: true } }
                 servers { server { client_address: 'b' state: DECOMMISSIONED } }
                 servers { server { client_address: 'c' declared_lost: true } }
-                servers { server { client_address: 'd' max_cluster_version: 2 } }
-                servers { server { client_address: 'e' max_cluster_version: 3 live: true } }
+                servers { server { client_address: 'd' max_cluster_version: 3 } }
+                servers { server { client_address: 'e' max_cluster_version: 4 live: true } }
                 """))
         .containsExactly("server a runs an older release");
   }
@@ -28,7 +28,7 @@ final class UpgradeBlockersTest {
     assertThat(
             listBlockers(
                 """
-                coordinator_addresses: ['a', 'b', 'c'] coordinator_max_cluster_versions: [2, 2, 1]
+                coordinator_addresses: ['a', 'b', 'c'] coordinator_max_cluster_versions: [3, 3, 2]
                 missing_coordinator_addresses: 'b'
                 """))
         .containsExactly("coordinator b is down", "coordinator c runs an older release");

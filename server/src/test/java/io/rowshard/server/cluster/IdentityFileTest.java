@@ -55,9 +55,9 @@ final class IdentityFileTest {
       // A peer's page of the map can bring the metadata version before the cluster version.
       identity.storeVersion(1, () -> {});
       simulation.runFor(Duration.ofMillis(100));
-      identity.raiseClusterVersion(ClusterVersion.V2);
+      identity.raiseClusterVersion(ClusterVersion.V3);
       identity.verifyWritable(
-          () -> assertThat(identity.getClusterVersion()).isEqualTo(ClusterVersion.V2));
+          () -> assertThat(identity.getClusterVersion()).isEqualTo(ClusterVersion.V3));
       simulation.runFor(Duration.ofNanos(simulation.getRandom().nextLong(2_000_000)));
       enabledVersion = identity.getClusterVersion();
       machine.cutPower();
@@ -75,7 +75,7 @@ final class IdentityFileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"e46d53e000000001, V1", "0ff07d9f00000002, V2"})
+  @CsvSource({"e46d53e000000001, V1", "0ff07d9f00000002, V2", "aa20b5e500000003, V3"})
   void opensStoredBlock(String headerHex, ClusterVersion expectedVersion) throws IOException {
     SimulatedProcess process = new Simulation(1).addMachine("server").startProcess();
     ByteBuffer block = ByteBuffer.allocate(Disk.BLOCK_BYTES);

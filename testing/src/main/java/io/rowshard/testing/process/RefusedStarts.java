@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Starts stopped nodes whose launcher belongs to a release that a finalized cluster refuses. */
 record RefusedStarts(FaultRun run, Map<String, String> environment) {
-  static final String REFUSAL = "the cluster has been finalized at cluster version 2";
+  static final String REFUSAL = "the cluster has been finalized at cluster version 3";
 
   /** A process that the {@link TestCluster} does not track, because it may exit. */
   record Attempt(LocalNode node, LocalNode reporter, long logOffset) {

@@ -112,15 +112,15 @@ public final class RollingUpgrade {
     finishStep("Upgraded all nodes");
     expectOutput("not finalized", "status");
     finalizeDuringOldStart(servers.get(0));
-    expectOutput("cluster version 2: finalized", "upgrade", "status");
+    expectOutput("cluster version 3: finalized", "upgrade", "status");
     run.getAdmin().restoreSnapshot(SNAPSHOT, table, "restored-after-finalization");
     finishStep("Finalized");
 
-    startOldRelease(servers.get(1), "file 'identity' has format version 2", servers.get(1));
-    // Release 0.2.0 cannot tell why the other coordinators ignore it, so they log the cause.
+    startOldRelease(servers.get(1), "file 'identity' has format version 3", servers.get(1));
+    // The old release cannot tell why the other coordinators ignore it, so they log the cause.
     LocalNode active = cluster.waitForActiveCoordinator();
     LocalNode standby = coordinators.get((active.getIndex() + 1) % coordinators.size());
-    startOldRelease(standby, "the metadata digest has format version 2", active);
+    startOldRelease(standby, "the metadata digest has format version 3", active);
     finishStep("The old release was refused");
   }
 
@@ -175,7 +175,7 @@ public final class RollingUpgrade {
       attempt.waitForRefusal(RefusedStarts.REFUSAL);
     } else {
       Waits.waitUntil(server + " is ready", server::isReady);
-      expectOutput("cluster version 1", "upgrade", "status");
+      expectOutput("cluster version 2", "upgrade", "status");
     }
     System.out.println(isFinalized ? "The finalization came first" : "The old server came first");
     attempt.killNode();

@@ -6,6 +6,7 @@ import static io.rowshard.testing.history.ViolationError.checkInvariant;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedProcess;
@@ -173,7 +174,7 @@ public final class ClusterSimulation {
     }
     resolveUnknownWrites();
     // In cluster version 1, expiry is late after a long outage.
-    if (cluster.isFinalized() && choices.isChosen(0.1)) {
+    if (cluster.isEnabled(Feature.TIME_CONFIRMATION) && choices.isChosen(0.1)) {
       restartAfterLongOutage();
     }
     if (!faults.getClockFaults().wereMostClocksCorrect()) {

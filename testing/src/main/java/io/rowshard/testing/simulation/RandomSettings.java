@@ -65,9 +65,16 @@ final class RandomSettings {
         .commitIntervalNanos(choices.chooseNanos(1, 100))
         .openTimeoutNanos(choices.chooseNanos(100, 5_000))
         .mapBytesPerSecond(choices.chooseInt(1, 64 << 10))
-        .initialClusterVersion(choices.isChosen(0.3) ? ClusterVersion.V1 : ClusterVersion.LATEST)
+        .initialClusterVersion(chooseClusterVersion(choices))
         // The disks are almost empty, so only this makes files move.
         .minDiskImbalance(choices.isChosen(0.7) ? 0 : 0.01);
+  }
+
+  private static ClusterVersion chooseClusterVersion(Choices choices) {
+    if (!choices.isChosen(0.3)) {
+      return ClusterVersion.LATEST;
+    }
+    return choices.isChosen(0.5) ? ClusterVersion.V1 : ClusterVersion.V2;
   }
 
   private static void configureServer(

@@ -16,6 +16,7 @@ import io.rowshard.coordinator.Coordinator;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.metadata.MetadataStore.Write;
 import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.runtime.Address;
 import io.rowshard.server.ServerConfig;
@@ -398,28 +399,37 @@ final class SimulatedCluster {
     return node;
   }
 
+  boolean isEnabled(Feature feature) {
+    return metadata.getClusterVersion().isEnabled(feature);
+  }
+
   boolean isFinalized() {
     return metadata.getClusterVersion() == ClusterVersion.LATEST;
   }
 
   /** Verifies the servers' present files. Others were verified at their deletion. */
   void verifyPreviousFormats() {
+    verifyFiles(getFormatChecker());
+  }
+
+  private PreviousFormatChecker getFormatChecker() {
+    return PreviousFormatChecker.forVersion(metadata.getClusterVersion());
+  }
+
+  private void verifyFiles(PreviousFormatChecker checker) {
     for (Node server : servers) {
       SimulatedMachine machine = server.getMachine();
-      machine
-          .getDisk()
-          .listFiles()
-          .forEach(name -> PreviousFormatChecker.verifyFile(machine, name));
+      machine.getDisk().listFiles().forEach(name -> checker.verifyFile(machine, name));
     }
   }
 
   private void inspectCommit(List<Write> writes) {
-    boolean wasFinalized = isFinalized();
+    ClusterVersion previousVersion = metadata.getClusterVersion();
     metadata.applyCommit(writes);
     if (!isFinalized()) {
-      writes.forEach(PreviousFormatChecker::verifyWrite);
-    } else if (!wasFinalized) {
-      verifyPreviousFormats();
+      writes.forEach(getFormatChecker()::verifyWrite);
+    } else if (previousVersion != ClusterVersion.LATEST) {
+      verifyFiles(PreviousFormatChecker.forVersion(previousVersion));
     }
     checkInvariant(
         invalidCommitCounters.stream().allMatch(counter -> counter.count() == 0),
@@ -435,7 +445,7 @@ final class SimulatedCluster {
       try {
         metadata.recordDeletion(ReplicaFiles.parseReplica(machine, fileName));
         if (!isFinalized() && machine.getDisk().listFiles().contains(fileName)) {
-          PreviousFormatChecker.verifyFile(machine, fileName);
+          getFormatChecker().verifyFile(machine, fileName);
         }
       } catch (ViolationError e) {
         simulation.fail(String.valueOf(e.getMessage()), e);

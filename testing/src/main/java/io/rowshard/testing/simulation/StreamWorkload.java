@@ -8,6 +8,7 @@ import io.rowshard.client.Row;
 import io.rowshard.client.RowPage;
 import io.rowshard.client.StartPosition;
 import io.rowshard.client.internal.ClientCore;
+import io.rowshard.protocol.Feature;
 import io.rowshard.testing.history.ChangeChecker;
 import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.WorkloadConfig;
@@ -61,7 +62,7 @@ final class StreamWorkload {
     CommittedMetadata metadata = cluster.getMetadata();
     for (String table :
         metadata.getRanges().stream().map(metadata::getTableName).distinct().toList()) {
-      if (cluster.isFinalized() && choices.isChosen(0.7)) {
+      if (cluster.isEnabled(Feature.CHANGE_STREAMS) && choices.isChosen(0.7)) {
         context.simulation().await(context.admin().enableChangeStream(table, retention));
         if (isChecked(table)) {
           context.simulation().runUntil(addConsumer(table, StartPosition.EARLIEST)::hasCursor);

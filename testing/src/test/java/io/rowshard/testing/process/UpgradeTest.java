@@ -16,6 +16,10 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.Admin;
 import io.rowshard.client.Append;
+import io.rowshard.client.Change;
+import io.rowshard.client.ChangeBatch;
+import io.rowshard.client.ChangeCursor;
+import io.rowshard.client.ChangeReader;
 import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
@@ -26,6 +30,7 @@ import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.WriteResult;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,6 +44,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -68,7 +74,7 @@ final class UpgradeTest {
   private final List<KeyedWrite> keyedWrites = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(strings = {"07e0e70", "0793b80", "a0193c9c", "1a56ca9f"})
+  @ValueSource(strings = {"07e0e70", "0793b80", "a0193c9c", "1a56ca9f", "cb8e53ed"})
   void opensEveryRowAndIdempotencyKey(String release, @TempDir Path directory) throws Exception {
     unpackFixture(release, directory);
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -79,7 +85,9 @@ final class UpgradeTest {
             TestCluster.start(directory, BASE_PORT, 4, TestCluster.Routing.DIRECT, Map.of());
         RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
       assertMetadata(client.admin());
-      if (!release.equals(
+      if (release.equals("cb8e53ed")) {
+        client.admin().confirmTime(); // Cluster version 2 waits for that after a long outage.
+      } else if (!release.equals(
           "07e0e70")) { // It stored no expiry time, so expiry starts at the present.
         expireObsoleteRows(client);
       }
@@ -128,6 +136,54 @@ final class UpgradeTest {
     }
   }
 
+  @Test
+  void storedCursorContinuesAcrossTheFinalization(@TempDir Path directory) throws Exception {
+    unpackFixture("cb8e53ed", directory);
+    ChangeCursor cursor =
+        ChangeCursor.fromByteArray(
+            Files.readAllBytes(directory.resolve(StreamUpgradeDataset.CURSOR_FILE)));
+
+    try (TestCluster cluster =
+            TestCluster.start(directory, BASE_PORT, 4, TestCluster.Routing.DIRECT, Map.of());
+        RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers())) {
+      int roundCount = StreamUpgradeDataset.ROUND_COUNT;
+      assertChanges(client, cursor, roundCount);
+
+      client.admin().finalizeUpgrade();
+      // All rounds but the last are replays, which must have no effect.
+      for (int round = 0; round <= roundCount; round++) {
+        StreamUpgradeDataset.writeRound(client, round);
+      }
+
+      assertChanges(client, cursor, roundCount + 1);
+      assertThat(client.admin().listQuotas())
+          .isEqualTo(Map.of(StreamUpgradeDataset.TABLE, StreamUpgradeDataset.QUOTA));
+      assertThat(client.admin().listSettings()).isEqualTo(StreamUpgradeDataset.SETTINGS);
+      cluster.checkNoProcessFailed();
+    }
+  }
+
+  /** Asserts that each row's counter rises from 2 to {@code roundCount} after {@code cursor}. */
+  private static void assertChanges(RowshardClient client, ChangeCursor cursor, int roundCount) {
+    Map<String, List<Long>> valuesByRow = new HashMap<>();
+    try (ChangeReader reader = client.openChangeReader(cursor)) {
+      Waits.waitUntil(
+          "the reader has caught up",
+          () -> {
+            ChangeBatch batch = reader.pollChanges(Duration.ofMillis(100));
+            for (Change change : batch.getChanges()) {
+              valuesByRow
+                  .computeIfAbsent(new String(change.getRowKey(), UTF_8), key -> new ArrayList<>())
+                  .add(change.applyTo(null).getLong("counter"));
+            }
+            return batch.getWatermarkMillis() > 0;
+          });
+    }
+    assertThat(valuesByRow.values())
+        .hasSize(StreamUpgradeDataset.ROW_COUNT)
+        .containsOnly(LongStream.rangeClosed(2, roundCount).boxed().toList());
+  }
+
   private static void unpackFixture(String release, Path directory) throws Exception {
     String fixture = "src/test/resources/upgrade/" + release + ".tar.gz";
     Process tar = new ProcessBuilder("tar", "-xzf", fixture, "-C", directory.toString()).start();
@@ -162,6 +218,7 @@ final class UpgradeTest {
 
   private static void assertMetadata(Admin admin) {
     assertThat(admin.listTables())
+        .filteredOn(table -> !table.name().equals(StreamUpgradeDataset.TABLE))
         .extracting(TableDescription::name, TableDescription::options, TableDescription::grants)
         .containsExactly(
             tuple(EXPIRED_TABLE, UpgradeDataset.EXPIRED_OPTIONS, Map.of()),

@@ -115,7 +115,7 @@ class BackupScenarioTest {
     scenario = new Scenario(random.nextLong(), ClusterVersion.V1);
 
     assertThatThrownBy(() -> awaitJob(createRestoreJob("first", "")))
-        .hasMessageContaining("was taken at cluster version 2")
+        .hasMessageContaining("was taken at cluster version 3")
         .hasMessageContaining("upgrade finalize");
     assertThat(scenario.simulation.await(scenario.getAdmin().listSnapshots())).isEmpty();
     scenario.finalizeUpgrade();

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The cluster version reaches the disk of every server, and rises only by a finalization. */
 @ForEachSeed
@@ -18,24 +20,25 @@ final class ClusterVersionScenarioTest {
   @Test
   void newClusterHasLatestVersion() {
     Scenario scenario = new Scenario(seed);
-    assertThat(scenario.cluster.getMetadata().getClusterVersion()).isEqualTo(ClusterVersion.V2);
-    assertThat(listIdentityFormats(scenario)).containsOnly(2);
+    assertThat(scenario.cluster.getMetadata().getClusterVersion()).isEqualTo(ClusterVersion.V3);
+    assertThat(listIdentityFormats(scenario)).containsOnly(3);
   }
 
-  @Test
-  void finalizationReturnsOnceEveryServerHasStoredTheVersion() {
-    Scenario scenario = new Scenario(seed, ClusterVersion.V1);
+  @ParameterizedTest
+  @EnumSource(names = {"V1", "V2"})
+  void finalizationReturnsOnceEveryServerHasStoredTheVersion(ClusterVersion initialVersion) {
+    Scenario scenario = new Scenario(seed, initialVersion);
     scenario.cluster.getNodes().forEach(Node::kill);
     scenario.cluster.getNodes().forEach(Node::start);
     scenario.simulation.runFor(Duration.ofSeconds(15));
     scenario.save(createPut("before"));
-    assertThat(scenario.cluster.getMetadata().getClusterVersion()).isEqualTo(ClusterVersion.V1);
-    assertThat(listIdentityFormats(scenario)).containsOnly(1);
+    assertThat(scenario.cluster.getMetadata().getClusterVersion()).isEqualTo(initialVersion);
+    assertThat(listIdentityFormats(scenario)).containsOnly(initialVersion.getNumber());
 
     scenario.finalizeUpgrade();
 
-    assertThat(scenario.cluster.getMetadata().getClusterVersion()).isEqualTo(ClusterVersion.V2);
-    assertThat(listIdentityFormats(scenario)).containsOnly(2);
+    assertThat(scenario.cluster.getMetadata().getClusterVersion()).isEqualTo(ClusterVersion.V3);
+    assertThat(listIdentityFormats(scenario)).containsOnly(3);
     scenario.save(createPut("after"));
   }
 

@@ -7,6 +7,7 @@ import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientTuning;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.ClusterVersion;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.cluster.LogChain;
 import io.rowshard.segment.peer.SegmentMethods;
 import io.rowshard.simulator.SimulatedDisk;
@@ -134,7 +135,7 @@ class FenceRestartScenarioTest {
     assertThat(LogChain.listEarlierLogIds(scenario.getRange())).as("the closed logs").isNotEmpty();
     assertThat(scenario.cluster.getMetadata().isOpen(scenario.getRange()))
         .as("whether the range is open")
-        .isEqualTo(scenario.cluster.isFinalized());
+        .isEqualTo(scenario.cluster.isEnabled(Feature.OPEN_BEFORE_FLUSH));
   }
 
   private void releaseFlush() {
