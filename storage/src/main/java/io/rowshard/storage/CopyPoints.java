@@ -2,6 +2,7 @@ package io.rowshard.storage;
 
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.ByteStrings;
+import io.rowshard.protocol.proto.SourceProgress;
 import io.rowshard.protocol.proto.SourceProgress.CopyPoint;
 import io.rowshard.protocol.proto.StatePage;
 import io.rowshard.storage.entry.Bytes;
@@ -13,8 +14,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on the point that a standby's copy has reached. */
-final class CopyPoints {
-  static final CopyPoint FIRST_ROW = create(Slice.of(Namespace.ROW.getLowerBound(Bytes.EMPTY)));
+public final class CopyPoints {
+  public static final CopyPoint FIRST_ROW =
+      create(Slice.of(Namespace.ROW.getLowerBound(Bytes.EMPTY)));
   static final CopyPoint FIRST_IDEMPOTENCY_KEY =
       create(Slice.of(Namespace.IDEMPOTENCY_KEY.getLowerBound(Bytes.EMPTY)));
 
@@ -37,6 +39,15 @@ final class CopyPoints {
 
   static Namespace getNamespace(CopyPoint point) {
     return point.getEntryKey().isEmpty() ? Namespace.ROW : Namespace.of(sliceKey(point));
+  }
+
+  /**
+   * Returns whether a record that reaches {@code progress} may have copied rows, or skipped their
+   * changes. The record with the last copied rows reaches {@link #FIRST_IDEMPOTENCY_KEY}.
+   */
+  static boolean mayCopyRows(SourceProgress progress) {
+    return progress.hasCopyPoint()
+        && ORDER.compare(progress.getCopyPoint(), FIRST_IDEMPOTENCY_KEY) <= 0;
   }
 
   /** Returns whether a part of the row with the entry key {@code key} precedes {@code point}. */

@@ -39,7 +39,7 @@ final class PageApplication implements StandbySink.Page {
   private final RangeStandby standby;
   private final SuffixResolver suffixes;
   private final ChangePage page;
-  private final long watermarkMillis;
+  private final StandbySink.SourceTimes times;
   private final CopyPoint requestedPoint;
   private final byte[] changes;
   private final EncodedChange change = new EncodedChange();
@@ -61,13 +61,13 @@ final class PageApplication implements StandbySink.Page {
       SuffixResolver suffixes,
       SourceSpan span,
       ChangePage page,
-      long watermarkMillis) {
+      StandbySink.SourceTimes times) {
     this.state = state;
     this.standby = standby;
     this.suffixes = suffixes;
     this.span = span;
     this.page = page;
-    this.watermarkMillis = watermarkMillis;
+    this.times = times;
     requestedPoint = span.getProgress().getCopyPoint();
     changes = ByteStrings.getSharedArray(page.getChanges());
   }
@@ -81,8 +81,9 @@ final class PageApplication implements StandbySink.Page {
     rowCount = 0;
     SourceProgress.Builder progress = span.getProgress().toBuilder();
     Status status = areChangesApplied ? addState(progress) : addChanges(progress);
-    if (status == Status.FINISHED && page.getComplete() && !progress.hasCopyPoint()) {
-      progress.setWatermarkMillis(watermarkMillis);
+    boolean isComplete = status == Status.FINISHED && page.getComplete();
+    if (isComplete && !progress.hasCopyPoint()) {
+      progress.setWatermarkMillis(times.watermarkMillis());
     }
     if (!progress.getRestarts()) {
       progress.setLacksRows(
@@ -96,6 +97,9 @@ final class PageApplication implements StandbySink.Page {
       standby.addRecord(span, entries.slice(0, new Slice()), rowCount, redo);
     } else {
       standby.setCurrent(span);
+    }
+    if (isComplete) {
+      standby.advanceRowCutoff(span, times.rowCutoffMillis());
     }
     return status;
   }

@@ -87,7 +87,12 @@ final class RangeChanges implements ChangeSource {
 
   @Override
   public long getFloorPosition() {
-    return Math.max(floorPosition, state.clock.getTable().getChangeStream().getStartPosition());
+    long position =
+        Math.max(floorPosition, state.clock.getTable().getChangeStream().getStartPosition());
+    for (Memtable memtable : state.getMemtables()) {
+      position = Math.max(position, memtable.getChangeFloorPosition());
+    }
+    return position;
   }
 
   @Override
@@ -181,11 +186,13 @@ final class RangeChanges implements ChangeSource {
 
   /**
    * Writes the journal of the frozen {@code memtable}, if it has one. Failures are retried, so the
-   * future fails only after {@link #close}. {@link #installFlushedFile} must follow with the run.
+   * future fails only after {@link #close}. {@link #installFlush} must follow with the run.
    */
   CompletableFuture<Void> flushJournal(Memtable memtable, WriteClass writeClass) {
     ChangeJournal journal = memtable.getJournal();
-    if (journal == null || journal.getLastPosition() <= getFlushedPosition()) {
+    if (journal == null
+        || journal.getLastPosition()
+            <= Math.max(getFlushedPosition(), memtable.getChangeFloorPosition())) {
       return completedFuture(null);
     }
     CompletableFuture<Void> written = new CompletableFuture<>();
@@ -222,8 +229,13 @@ final class RangeChanges implements ChangeSource {
         });
   }
 
-  /** The caller reports the change of the manifest. */
-  void installFlushedFile() {
+  /** Call this as the run of {@code memtable} replaces it, and then report the new manifest. */
+  void installFlush(Memtable memtable) {
+    if (memtable.getChangeFloorPosition() > floorPosition) {
+      floorPosition = memtable.getChangeFloorPosition();
+      files = files.stream().filter(file -> file.lastPosition() > floorPosition).toList();
+      compactor.handleFilesChange();
+    }
     ChangeFiles.Job job = flushJob;
     if (job != null) {
       flushJob = null;

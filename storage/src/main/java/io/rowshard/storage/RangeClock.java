@@ -4,6 +4,8 @@ import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.cluster.TableExpiry;
+import io.rowshard.protocol.proto.Replication.Role;
+import io.rowshard.protocol.proto.SourceCursor;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.run.RunSummary;
@@ -32,6 +34,11 @@ final class RangeClock {
   private long retentionCutoffMillis;
 
   private boolean isRowExpirySuspended;
+
+  /** The primary's row cutoff as of the changes that the range has, and the scope of those. */
+  private long sourceCutoffMillis;
+
+  private SourceCursor.Scope sourceScope = SourceCursor.Scope.getDefaultInstance();
 
   RangeClock(StorageClock clock, FeatureGate features, Supplier<TableInfo> table) {
     this.clock = clock;
@@ -86,6 +93,39 @@ final class RangeClock {
     isRowExpirySuspended = isSuspended;
   }
 
+  void setSourceCutoff(SourceCursor.Scope scope, long cutoffMillis) {
+    sourceScope = scope;
+    sourceCutoffMillis = cutoffMillis;
+  }
+
+  /** A standby purges only once it has the changes from before the table's stored cutoff. */
+  void startPurge() {
+    rowCutoffMillis = Math.max(rowCutoffMillis, table.get().getExpiredBeforeMillis());
+  }
+
+  /**
+   * Returns whether the peer may have renewed a cell or prolonged its time to live, so that the
+   * range cannot expire it alone.
+   */
+  private static boolean dependsOnPeer(TableInfo info) {
+    return ReplicationRoles.isReadOnly(info) && !ReplicationRoles.hasRole(info, Role.FENCED);
+  }
+
+  private boolean hasSourceCutoff(TableInfo info) {
+    return ReplicationRoles.isStandby(info)
+        && sourceScope.getReplicationId() == info.getReplication().getReplicationId()
+        && sourceScope.getGeneration() == info.getReplication().getGeneration();
+  }
+
+  /** Returns a row cutoff below which the peer changes no cell that the range has. */
+  private long findPeerCutoffMillis(TableInfo info) {
+    if (ReplicationRoles.hasRole(info, Role.DRAINING)) {
+      return TableExpiry.computeRowCutoffMillis(
+          info, info.getReplication().getRetentionTimeMillis());
+    }
+    return hasSourceCutoff(info) ? sourceCutoffMillis : 0;
+  }
+
   /** Returns the cutoffs below which flushes and compactions may remove entries. */
   Cutoffs readRetentionCutoffs() {
     TableInfo info = table.get();
@@ -105,27 +145,32 @@ final class RangeClock {
 
   /**
    * Returns the cutoff below which a cell is {@linkplain StorageClock#getDueExpiryTimeMillis
-   * overdue} unless it has expired, or 0 if none is.
+   * overdue} unless it has expired, or 0 if none is. Until the primary has sent its cutoff, that is
+   * every cell which an earlier owner may have hidden.
    */
   long readOverdueCutoffMillis() {
     long dueMillis = clock.getDueExpiryTimeMillis();
+    TableInfo info = table.get();
+    if (dependsOnPeer(info) && !hasSourceCutoff(info)) {
+      return TableExpiry.computeRowCutoffMillis(
+          info, Math.max(dueMillis, clock.getExpiryTimeMillis()));
+    }
     return getTimeToLiveMillis() > 0 && dueMillis > clock.getExpiryTimeMillis()
-        ? TableExpiry.computeRowCutoffMillis(table.get(), dueMillis)
+        ? TableExpiry.computeRowCutoffMillis(info, dueMillis)
         : 0;
   }
 
   Cutoffs readCutoffs() {
     long expiryMillis = clock.getExpiryTimeMillis();
     TableInfo info = table.get();
-    long cutoffMillis =
-        Math.max(rowCutoffMillis, TableExpiry.computeRowCutoffMillis(info, expiryMillis));
-    // A standby's cutoff falls when it learns that the primary has prolonged the time to live.
-    if (!ReplicationRoles.isReadOnly(info)) {
-      rowCutoffMillis = cutoffMillis;
+    long cutoffMillis = TableExpiry.computeRowCutoffMillis(info, expiryMillis);
+    if (dependsOnPeer(info)) {
+      cutoffMillis = Math.min(cutoffMillis, findPeerCutoffMillis(info));
     }
+    rowCutoffMillis = Math.max(rowCutoffMillis, cutoffMillis);
     return new Cutoffs(
         readMillis(),
-        isRowExpirySuspended ? 0 : cutoffMillis,
+        isRowExpirySuspended ? 0 : rowCutoffMillis,
         TableExpiry.computeKeyCutoffMillis(info, expiryMillis));
   }
 }

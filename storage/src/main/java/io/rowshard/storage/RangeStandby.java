@@ -3,6 +3,8 @@ package io.rowshard.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
@@ -16,8 +18,10 @@ import io.rowshard.protocol.proto.SourceSpan;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.VerifyStandbyResponse;
 import io.rowshard.storage.entry.Slice;
+import io.rowshard.storage.memtable.KeyBound;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.memtable.SourceSpans;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -30,15 +34,15 @@ import org.jspecify.annotations.Nullable;
  * current cursor can be ahead of the logged one, but is equivalent to it.
  */
 final class RangeStandby implements StandbySink {
-  private static final SourceProgress NEW_COPY =
-      SourceProgress.newBuilder()
-          .setCopyPoint(CopyPoints.FIRST_ROW)
-          .setRestarts(true)
-          .setLacksRows(true)
-          .build();
+  /**
+   * Each covers all keys of the range.
+   *
+   * @param rowCutoffs the primary's row cutoff at the last complete page since the range was opened
+   */
+  private record Cursors(
+      SourceSpans logged, SourceSpans current, RangeMap<KeyBound, Long> rowCutoffs) {}
 
-  /** Both cover all keys of the range. */
-  private record Cursors(SourceSpans logged, SourceSpans current) {}
+  private static final long UNKNOWN_CUTOFF = -1;
 
   private final RangeState state;
   private final CellResolver resolver;
@@ -55,19 +59,32 @@ final class RangeStandby implements StandbySink {
   }
 
   @Override
-  public List<SourceSpan> listSpans(int lossNumber) {
+  public SourceCursor getCursor(int lossNumber) {
     Replication replication = state.clock.getTable().getReplication();
-    SourceCursor.Scope scope =
-        SourceCursor.Scope.newBuilder()
-            .setReplicationId(replication.getReplicationId())
-            .setGeneration(replication.getGeneration())
-            .setLossNumber(lossNumber)
-            .build();
+    SourceCursor.Scope scope = createScope(replication, lossNumber);
     if (cursors == null || !cursors.current.getScope().equals(scope)) {
+      RangeMap<KeyBound, Long> rowCutoffs = TreeRangeMap.create();
+      rowCutoffs.put(
+          KeyBound.createInterval(
+              UnsafeByteOperations.unsafeWrap(state.startKey),
+              UnsafeByteOperations.unsafeWrap(state.endKey)),
+          UNKNOWN_CUTOFF);
       cursors =
-          new Cursors(loadLoggedSpans(replication, scope), loadLoggedSpans(replication, scope));
+          new Cursors(
+              loadLoggedSpans(replication, scope), loadLoggedSpans(replication, scope), rowCutoffs);
     }
-    return listRangeSpans(cursors.current);
+    return SourceCursor.newBuilder()
+        .setScope(scope)
+        .addAllSpans(listRangeSpans(cursors.current))
+        .build();
+  }
+
+  private static SourceCursor.Scope createScope(Replication replication, int lossNumber) {
+    return SourceCursor.Scope.newBuilder()
+        .setReplicationId(replication.getReplicationId())
+        .setGeneration(replication.getGeneration())
+        .setLossNumber(lossNumber)
+        .build();
   }
 
   private List<SourceSpan> listRangeSpans(SourceSpans spans) {
@@ -77,23 +94,25 @@ final class RangeStandby implements StandbySink {
   }
 
   private SourceSpans loadLoggedSpans(Replication replication, SourceCursor.Scope scope) {
-    boolean hasHandover =
-        replication.hasHandover() && scope.getLossNumber() <= replication.getDrainedLossNumber();
-    SourceSpans spans = new SourceSpans();
-    spans.addCursor(
-        SourceCursor.newBuilder()
-            .setScope(scope)
-            .addSpans(
-                SourceSpan.newBuilder()
-                    .setProgress(hasHandover ? replication.getHandover() : NEW_COPY))
-            .build());
+    SourceSpans logged = new SourceSpans();
     Stream<SourceCursor> updates =
         Lists.reverse(state.getMemtables()).stream()
             .flatMap(memtable -> Stream.ofNullable(memtable.getSourceSpans()))
             .map(SourceSpans::toCursor);
     Stream.concat(Stream.of(flushedCursor), updates)
-        .filter(layer -> layer.getScope().equals(scope))
-        .forEach(spans::addCursor);
+        .filter(layer -> SourceSpans.hasSameSource(layer.getScope(), scope))
+        .forEach(logged::addCursor);
+    logged.setScope(scope);
+    SourceProgress handover = replication.getHandover();
+    boolean isHandoverValid =
+        replication.hasHandover() && scope.getLossNumber() <= replication.getDrainedLossNumber();
+    SourceSpans spans = new SourceSpans();
+    spans.setScope(scope);
+    spans.addSpan(
+        SourceSpan.newBuilder()
+            .setProgress(isHandoverValid ? handover : SourceSpans.createNewCopy(handover))
+            .build());
+    listRangeSpans(logged).forEach(spans::addSpan);
     return spans;
   }
 
@@ -107,9 +126,9 @@ final class RangeStandby implements StandbySink {
   }
 
   @Override
-  public Page startPage(SourceSpan span, ChangePage page, long watermarkMillis) {
+  public Page startPage(SourceSpan span, ChangePage page, SourceTimes times) {
     return new PageApplication(
-        state, this, new SuffixResolver(state, resolver, loader), span, page, watermarkMillis);
+        state, this, new SuffixResolver(state, resolver, loader), span, page, times);
   }
 
   @Override
@@ -140,6 +159,17 @@ final class RangeStandby implements StandbySink {
     getCursors().current.addSpan(span);
   }
 
+  /** Records that the keys of {@code span} have every change from before the primary's cutoff. */
+  void advanceRowCutoff(SourceSpan span, long cutoffMillis) {
+    RangeMap<KeyBound, Long> rowCutoffs = getCursors().rowCutoffs;
+    rowCutoffs.putCoalescing(
+        KeyBound.createInterval(span.getStartKey(), span.getEndKey()), cutoffMillis);
+    long lowestMillis = Collections.min(rowCutoffs.asMapOfRanges().values());
+    if (lowestMillis != UNKNOWN_CUTOFF) {
+      state.clock.setSourceCutoff(getCursors().current.getScope(), lowestMillis);
+    }
+  }
+
   /**
    * Returns whether the logged cursor could stand in for {@code span}, whose keys have had no event
    * since {@code minPosition}.
@@ -159,9 +189,12 @@ final class RangeStandby implements StandbySink {
   /** Applies the framed {@code entries}, which advance the keys of {@code span} to its progress. */
   void addRecord(SourceSpan span, Slice entries, int rowCount, ByteBuf redo) {
     long firstPosition = 0;
-    if (rowCount > 0 && state.clock.getTable().hasChangeStream()) {
+    // A copy's record needs a position for the change floor, also if it has no row.
+    int positionCount = Math.max(rowCount, CopyPoints.mayCopyRows(span.getProgress()) ? 1 : 0);
+    if (positionCount > 0 && state.clock.getTable().hasChangeStream()) {
       firstPosition = state.engine.positions().getLastPosition() + 1;
-      IntStream.range(0, rowCount).forEach(index -> state.engine.positions().allocatePosition());
+      IntStream.range(0, positionCount)
+          .forEach(index -> state.engine.positions().allocatePosition());
     }
     RedoRecord record = new RedoRecord();
     record.setPage(
@@ -186,27 +219,15 @@ final class RangeStandby implements StandbySink {
     }
   }
 
-  /**
-   * In a merge, {@code manifest} has the upper range's cursor. The merged range has the higher loss
-   * number, so only the spans with that number count.
-   */
   void addToManifest(RangeManifest.Builder manifest) {
     SourceCursor.Scope scope = flushedCursor.getScope();
     TableInfo table = state.clock.getTable();
-    SourceCursor upperCursor = manifest.getSourceCursor();
-    if (!table.hasReplication()
-        || scope.getReplicationId() != table.getReplication().getReplicationId()
-        || scope.getGeneration() != table.getReplication().getGeneration()
-        || scope.getLossNumber() < upperCursor.getScope().getLossNumber()) {
-      return;
+    if (table.hasReplication()
+        && SourceSpans.hasSameSource(scope, createScope(table.getReplication(), 0))) {
+      SourceSpans spans = new SourceSpans();
+      spans.addCursor(flushedCursor);
+      manifest.setSourceCursor(
+          SourceCursor.newBuilder().setScope(scope).addAllSpans(listRangeSpans(spans)));
     }
-    SourceSpans spans = new SourceSpans();
-    spans.addCursor(flushedCursor);
-    SourceCursor.Builder cursor =
-        SourceCursor.newBuilder().setScope(scope).addAllSpans(listRangeSpans(spans));
-    manifest.setSourceCursor(
-        upperCursor.getScope().equals(scope)
-            ? cursor.addAllSpans(upperCursor.getSpansList())
-            : cursor);
   }
 }

@@ -3,6 +3,7 @@ package io.rowshard.storage;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.proto.ChangePage;
+import io.rowshard.protocol.proto.SourceCursor;
 import io.rowshard.protocol.proto.SourceProgress.CopyPoint;
 import io.rowshard.protocol.proto.SourceSpan;
 import io.rowshard.protocol.proto.VerifyStandbyResponse;
@@ -16,6 +17,13 @@ import org.jspecify.annotations.Nullable;
  * cursor that they reach, so both survive together. Confined to the event loop.
  */
 public interface StandbySink {
+  /**
+   * What holds for the keys of a complete page.
+   *
+   * @param rowCutoffMillis the primary's, so no later change depends on a cell below it
+   */
+  record SourceTimes(long watermarkMillis, long rowCutoffMillis) {}
+
   /** The remaining records of one page. */
   interface Page extends AutoCloseable {
     enum Status {
@@ -44,13 +52,18 @@ public interface StandbySink {
    *
    * @param lossNumber of the range's last accepted loss; another number starts a new copy
    */
-  List<SourceSpan> listSpans(int lossNumber);
+  SourceCursor getCursor(int lossNumber);
+
+  /** Returns the spans of {@link #getCursor}. */
+  default List<SourceSpan> listSpans(int lossNumber) {
+    return getCursor(lossNumber).getSpansList();
+  }
 
   /** Makes the keys of {@code span} start a new copy, if they still have its progress. */
   void restartCopy(SourceSpan span);
 
   /** Starts to apply {@code page}, a successful answer for {@code span}. */
-  Page startPage(SourceSpan span, ChangePage page, long watermarkMillis);
+  Page startPage(SourceSpan span, ChangePage page, SourceTimes times);
 
   /**
    * Compares the rows in {@code [startKey, endKey)} with the state of {@code page}, which begins at

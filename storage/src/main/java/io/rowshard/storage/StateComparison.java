@@ -78,7 +78,10 @@ final class StateComparison {
     if (end != null) {
       result.setNext(end);
     }
-    long cutoffMillis = Math.max(sourcePage.getCutoffMillis(), localPage.getCutoffMillis());
+    long cutoffMillis =
+        comparesRows
+            ? sourcePage.getCutoffMillis()
+            : Math.max(sourcePage.getCutoffMillis(), localPage.getCutoffMillis());
     LiveCells source = new LiveCells(sourcePage, end, cutoffMillis);
     LiveCells local = new LiveCells(localPage, end, cutoffMillis);
     boolean hasSource = source.advance();

@@ -334,7 +334,11 @@ class StandbyPageTest {
 
   private void applyPage(ChangePage page) throws IOException {
     try (StandbySink.Page application =
-        getSink().startPage(getSpan(), page, /* watermarkMillis= */ 1)) {
+        getSink()
+            .startPage(
+                getSpan(),
+                page,
+                new StandbySink.SourceTimes(/* watermarkMillis= */ 1, /* rowCutoffMillis= */ 0))) {
       for (Status status = Status.HAS_MORE; status != Status.FINISHED; ) {
         ByteBuf redo = Unpooled.buffer();
         status = application.applyNext(redo);

@@ -2,6 +2,7 @@ package io.rowshard.server.standby;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.protocol.proto.SourceCursor;
 import io.rowshard.protocol.proto.SourceProgress;
 import io.rowshard.protocol.proto.SourceSpan;
 import io.rowshard.protocol.proto.StandbyProgressResponse.RangeProgress;
@@ -15,6 +16,23 @@ public final class RangeProgresses {
 
   static StandbySink getSink(Range range) {
     return requireNonNull(range.getStore().getStandby());
+  }
+
+  /**
+   * Returns the cursor for the merge of two flushed neighbors. It has the higher loss number, as
+   * the merged range does, and lists all keys, so that none falls back to the table's handover.
+   */
+  public static SourceCursor mergeCursors(Range lower, Range upper) {
+    SourceCursor.Builder merged = getCursor(lower).toBuilder();
+    SourceCursor upperCursor = getCursor(upper);
+    if (upperCursor.getScope().getLossNumber() > merged.getScope().getLossNumber()) {
+      merged.setScope(upperCursor.getScope());
+    }
+    return merged.addAllSpans(upperCursor.getSpansList()).build();
+  }
+
+  private static SourceCursor getCursor(Range range) {
+    return getSink(range).getCursor(range.getLossBound().getLossNumber());
   }
 
   /** Returns the lowest values among the spans. They include records that have not committed. */

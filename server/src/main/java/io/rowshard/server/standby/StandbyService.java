@@ -73,6 +73,15 @@ public final class StandbyService {
                 .pollRanges(tableRanges));
   }
 
+  /**
+   * Returns an upper bound of the primary's cluster time, or {@link Long#MAX_VALUE} if {@code
+   * tableId} follows no primary that has answered.
+   */
+  public long estimateSourceTimeMillis(int tableId) {
+    TablePuller puller = pullersByTableId.get(tableId);
+    return puller == null ? Long.MAX_VALUE : puller.estimateSourceTimeMillis();
+  }
+
   public void handleProgress(
       StandbyProgressRequest request, Responder<StandbyProgressResponse> responder) {
     StandbyProgressResponse.Builder response = StandbyProgressResponse.newBuilder();

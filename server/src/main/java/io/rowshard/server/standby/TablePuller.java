@@ -3,6 +3,7 @@ package io.rowshard.server.standby;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
@@ -10,6 +11,7 @@ import com.google.common.primitives.Longs;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.ReplicationRoles;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.ChangePage;
 import io.rowshard.protocol.proto.ReadChangesRequest;
 import io.rowshard.protocol.proto.ReadChangesRequest.RangeSpan;
@@ -40,6 +42,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -109,6 +112,9 @@ final class TablePuller {
   private List<Range> ranges = List.of();
   private boolean isClosed;
 
+  /** An upper bound of the primary's time less the monotonic time, from the last response. */
+  private OptionalLong sourceOffsetMillis = OptionalLong.empty();
+
   /** {@code memory} bounds the responses of all tables, which get it in turn. */
   TablePuller(ServerContext context, TableInfo table, PageLogger pages, MemoryPool memory) {
     loop = context.loop();
@@ -149,6 +155,13 @@ final class TablePuller {
     ranges = openRanges;
     problems.keySet().retainAll(new HashSet<>(openRanges));
     sendRequests();
+  }
+
+  /** See {@link StandbyService#estimateSourceTimeMillis}. */
+  long estimateSourceTimeMillis() {
+    return sourceOffsetMillis.isPresent() && isCurrent()
+        ? NANOSECONDS.toMillis(loop.getMonotonicNanos()) + sourceOffsetMillis.getAsLong()
+        : Long.MAX_VALUE;
   }
 
   /** Returns why {@code range} does not advance, or an empty string. */
@@ -281,6 +294,8 @@ final class TablePuller {
     /** This cluster's time before the primary sampled its closed position. */
     private long sendMillis;
 
+    private long sendNanos;
+
     /** At most one span is copied at a time, and the others that need a copy wait unread. */
     Call(Address server, List<Pull> candidates, int byteLimit, @Nullable Verification waiting) {
       this.server = server;
@@ -333,6 +348,7 @@ final class TablePuller {
         return;
       }
       sendMillis = clock.getTimestampMillis();
+      sendNanos = loop.getMonotonicNanos();
       loop.observe(
           getChannel(server)
               .callWhileResponsive(
@@ -346,6 +362,8 @@ final class TablePuller {
               fail("server=" + server + " of the primary lacks this replication");
             } else {
               demandBytesByServer.put(server, response.getDemandBytes());
+              sourceOffsetMillis =
+                  OptionalLong.of(response.getTimeMillis() - NANOSECONDS.toMillis(sendNanos));
               applyPages(response, 0);
             }
           },
@@ -396,9 +414,20 @@ final class TablePuller {
       }
     }
 
-    private void applyPages(ReadChangesResponse response, int firstIndex) {
+    private StandbySink.SourceTimes getSourceTimes(ReadChangesResponse response) {
       // The earlier time has passed at the sample, unless the clocks of both clusters are ahead.
       long watermarkMillis = Math.min(response.getWatermarkMillis(), sendMillis);
+      TableInfo table = getTable();
+      return new StandbySink.SourceTimes(
+          watermarkMillis,
+          response.hasRowCutoffMillis()
+              ? response.getRowCutoffMillis()
+              : TableExpiry.computeRowCutoffMillis(
+                  table,
+                  Math.min(watermarkMillis, table.getReplication().getRetentionTimeMillis())));
+    }
+
+    private void applyPages(ReadChangesResponse response, int firstIndex) {
       int pageCount = Math.min(response.getPagesCount(), pulls.size());
       for (int index = firstIndex; index < pageCount && isCurrent(); index++) {
         Pull pull = pulls.get(index);
@@ -416,7 +445,7 @@ final class TablePuller {
               pages
                   .logPage(
                       pull.range,
-                      sink.startPage(pull.part.span(), page, watermarkMillis),
+                      sink.startPage(pull.part.span(), page, getSourceTimes(response)),
                       TablePuller.this::isCurrent)
                   .thenCompose(unused -> verifyPage(pull, page)),
               unused -> applyPages(response, nextIndex),

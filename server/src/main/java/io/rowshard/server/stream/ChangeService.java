@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.ReplicationRoles;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.ChangePage;
 import io.rowshard.protocol.proto.ChangePage.Status;
 import io.rowshard.protocol.proto.ChangeSpan;
@@ -17,6 +18,7 @@ import io.rowshard.protocol.proto.ReadChangesRequest;
 import io.rowshard.protocol.proto.ReadChangesRequest.Mode;
 import io.rowshard.protocol.proto.ReadChangesRequest.RangeSpan;
 import io.rowshard.protocol.proto.ReadChangesResponse;
+import io.rowshard.protocol.proto.Replication;
 import io.rowshard.protocol.proto.StatePage;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.Responder;
@@ -35,6 +37,7 @@ import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.range.ReplayPriority;
 import io.rowshard.server.standby.RangeProgresses;
+import io.rowshard.server.standby.StandbyService;
 import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.storage.ChangeRead;
 import io.rowshard.storage.ChangeSource;
@@ -74,9 +77,11 @@ public final class ChangeService {
   private final ServerMetrics metrics;
   private final RangeTable ranges;
   private final GroupCommitter groups;
+  private final StandbyService standbys;
   private final SlicedExecutor steps;
 
-  public ChangeService(ServerContext context, RangeTable ranges, GroupCommitter groups) {
+  public ChangeService(
+      ServerContext context, RangeTable ranges, GroupCommitter groups, StandbyService standbys) {
     loop = context.loop();
     clock = context.clock();
     map = context.map();
@@ -85,6 +90,7 @@ public final class ChangeService {
     metrics = context.metrics();
     this.ranges = ranges;
     this.groups = groups;
+    this.standbys = standbys;
     steps = new SlicedExecutor(loop);
   }
 
@@ -184,8 +190,17 @@ public final class ChangeService {
       this.byteLimit = byteLimit;
       remainingBytes = byteLimit;
       // The estimate of the cluster time can be ahead of every clock, and so of later writes.
-      response.setTimeMillis(clock.getTimestampMillis());
+      response.setTimeMillis(
+          Math.min(
+              clock.getTimestampMillis(), standbys.estimateSourceTimeMillis(request.getTableId())));
       response.setWatermarkMillis(response.getTimeMillis());
+      TableInfo table = map.getTable(request.getTableId());
+      if (table != null && request.getReplicationId() != 0) {
+        response.setRowCutoffMillis(
+            TableExpiry.computeRowCutoffMillis(table, clock.getExpiryTimeMillis()));
+      } else if (table != null && ReplicationRoles.hasRole(table, Replication.Role.DRAINING)) {
+        response.clearWatermarkMillis();
+      }
       for (RangeSpan span : request.getSpansList()) {
         Range range = ranges.find(span.getRangeId());
         if (range != null && servesChanges(range) && ReplicationRoles.isStandby(range.getTable())) {

@@ -87,6 +87,7 @@ public final class Memtable {
 
   private @Nullable ChangeJournal journal;
   private @Nullable SourceSpans sourceSpans;
+  private long changeFloorPosition;
   private boolean hasHashedKeys;
   private int referenceCount = 1;
   private long memoryBytes;
@@ -154,6 +155,15 @@ public final class Memtable {
     } else {
       journal.addKeyEntry(position, id, versionAddress, version.getLength());
     }
+  }
+
+  /** Returns the last position of a standby's copy, which precedes all readable changes, or 0. */
+  public long getChangeFloorPosition() {
+    return changeFloorPosition;
+  }
+
+  public void setChangeFloorPosition(long position) {
+    changeFloorPosition = position;
   }
 
   /** Returns the progress that the memtable's entries add to a standby, or null. */

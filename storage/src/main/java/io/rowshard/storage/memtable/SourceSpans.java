@@ -1,58 +1,79 @@
 package io.rowshard.storage.memtable;
 
-import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import com.google.protobuf.ByteString;
 import io.rowshard.protocol.proto.SourceCursor;
 import io.rowshard.protocol.proto.SourceProgress;
 import io.rowshard.protocol.proto.SourceSpan;
+import io.rowshard.storage.CopyPoints;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A {@link SourceCursor} that later ones overwrite, interval by interval. */
 public final class SourceSpans {
-  private record Key(ByteString bytes) implements Comparable<Key> {
-    @Override
-    public int compareTo(Key other) {
-      return ByteString.unsignedLexicographicalComparator().compare(bytes, other.bytes);
-    }
-  }
-
-  private final RangeMap<Key, SourceProgress> progressByKeys = TreeRangeMap.create();
+  private final RangeMap<KeyBound, SourceProgress> progressByKeys = TreeRangeMap.create();
   private SourceCursor.Scope scope = SourceCursor.Scope.getDefaultInstance();
 
   public SourceCursor.Scope getScope() {
     return scope;
   }
 
-  /** An {@code update} with another scope replaces all spans. */
-  public void addCursor(SourceCursor update) {
-    if (!update.getScope().equals(scope)) {
-      scope = update.getScope();
+  /**
+   * Returns the start of a copy that replaces data at {@code progress}. It keeps the position, so
+   * that a primary whose history lacks that data refuses the copy.
+   */
+  public static SourceProgress createNewCopy(SourceProgress progress) {
+    return SourceProgress.newBuilder()
+        .setPosition(progress.getPosition())
+        .setTermId(progress.getTermId())
+        .setCopyPoint(CopyPoints.FIRST_ROW)
+        .setRestarts(true)
+        .setLacksRows(true)
+        .build();
+  }
+
+  /** Returns whether the positions in both scopes are those of one primary. */
+  public static boolean hasSameSource(SourceCursor.Scope first, SourceCursor.Scope second) {
+    return first.getReplicationId() == second.getReplicationId()
+        && first.getGeneration() == second.getGeneration();
+  }
+
+  /** Another loss number makes all spans start a new copy, and another source removes them. */
+  public void setScope(SourceCursor.Scope newScope) {
+    if (!newScope.equals(scope)) {
+      List<SourceSpan> spans =
+          hasSameSource(scope, newScope) ? toCursor().getSpansList() : List.of();
+      scope = newScope;
       progressByKeys.clear();
+      spans.forEach(
+          span -> addSpan(span.toBuilder().setProgress(createNewCopy(span.getProgress())).build()));
     }
+  }
+
+  public void addCursor(SourceCursor update) {
+    setScope(update.getScope());
     update.getSpansList().forEach(this::addSpan);
   }
 
   public void addSpan(SourceSpan span) {
     progressByKeys.putCoalescing(
-        createInterval(span.getStartKey(), span.getEndKey()), span.getProgress());
+        KeyBound.createInterval(span.getStartKey(), span.getEndKey()), span.getProgress());
   }
 
   /** Returns the spans, cut at {@code startKey} and at {@code endKey} unless that is empty. */
   public List<SourceSpan> listSpans(ByteString startKey, ByteString endKey) {
     List<SourceSpan> spans = new ArrayList<>();
     progressByKeys
-        .subRangeMap(createInterval(startKey, endKey))
+        .subRangeMap(KeyBound.createInterval(startKey, endKey))
         .asMapOfRanges()
         .forEach(
             (keys, progress) ->
                 spans.add(
                     SourceSpan.newBuilder()
-                        .setStartKey(keys.lowerEndpoint().bytes)
+                        .setStartKey(keys.lowerEndpoint().bytes())
                         .setEndKey(
-                            keys.hasUpperBound() ? keys.upperEndpoint().bytes : ByteString.EMPTY)
+                            keys.hasUpperBound() ? keys.upperEndpoint().bytes() : ByteString.EMPTY)
                         .setProgress(progress)
                         .build()));
     return spans;
@@ -63,11 +84,5 @@ public final class SourceSpans {
         .setScope(scope)
         .addAllSpans(listSpans(ByteString.EMPTY, ByteString.EMPTY))
         .build();
-  }
-
-  private static Range<Key> createInterval(ByteString startKey, ByteString endKey) {
-    return endKey.isEmpty()
-        ? Range.atLeast(new Key(startKey))
-        : Range.closedOpen(new Key(startKey), new Key(endKey));
   }
 }

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.rowshard.client.ReplicationStatus;
 import io.rowshard.client.ReplicationVerification;
 import io.rowshard.client.Row;
@@ -16,10 +17,12 @@ import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.admin.AsyncAdmin;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.FileInfo;
+import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.segment.SegmentConfig;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +39,11 @@ abstract class StandbyScenario {
   final AsyncAdmin admin;
 
   StandbyScenario(long seed) {
-    primary = new Scenario(seed);
+    this(new Scenario(seed));
+  }
+
+  StandbyScenario(Scenario primary) {
+    this.primary = primary;
     simulation = primary.simulation;
     SegmentConfig segments =
         SegmentConfig.builder().segmentBytes(64 << 10).runChunkBytes(16 << 10).build();
@@ -147,11 +154,25 @@ abstract class StandbyScenario {
   void loseRuns(SimulatedCluster site, AsyncAdmin siteAdmin) {
     simulation.await(siteAdmin.flushTable(TABLE));
     simulation.runFor(Duration.ofSeconds(2));
-    Set<Long> fileIds =
+    loseFiles(
+        site,
+        siteAdmin,
         site.getMetadata().getRanges().stream()
             .flatMap(range -> Manifests.listRunFiles(range.getManifest()).stream())
-            .map(FileInfo::getFileId)
-            .collect(toSet());
+            .toList());
+  }
+
+  /** Flushes the table, and loses only the newest run of the range with {@code key}. */
+  void loseNewestRun(SimulatedCluster site, AsyncAdmin siteAdmin, byte[] key) {
+    simulation.await(siteAdmin.flushTable(TABLE));
+    simulation.runFor(Duration.ofSeconds(2));
+    RangeRecord range = site.getMetadata().getRange(TABLE, key);
+    loseFiles(
+        site, siteAdmin, List.of(Iterables.getLast(Manifests.listRunFiles(range.getManifest()))));
+  }
+
+  private void loseFiles(SimulatedCluster site, AsyncAdmin siteAdmin, List<FileInfo> files) {
+    Set<Long> fileIds = files.stream().map(FileInfo::getFileId).collect(toSet());
     site.getServers().forEach(server -> ReplicaFiles.deleteReplicas(server.getMachine(), fileIds));
     simulation.await(siteAdmin.acceptDataLoss(simulation.await(siteAdmin.findDataLoss())));
   }
