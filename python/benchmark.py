@@ -51,7 +51,8 @@ def encode_requests(table: str, rows: Rows, has_keys: bool) -> Iterator[bytes]:
 
 def write_raw(address: str, requests: list[bytes]) -> None:
     with grpc.insecure_channel(address) as channel:
-        for encoding in channel.stream_stream("/rowshard.gateway.v1.Gateway/Write")(iter(requests)):
+        write = channel.stream_stream("/rowshard.gateway.v1.Gateway/Write")
+        for encoding in write(iter(requests), metadata=[("rowshard-unkeyed-writes", "true")]):
             for outcome in api.WriteResponse.FromString(encoding).outcomes:
                 assert outcome.status == api.Outcome.SAVED, outcome
 

@@ -37,7 +37,7 @@ def write_requests(gateway: Gateway, requests: Iterable[api.WriteRequest]) -> li
 
 def create_put(table: str, row_key: bytes, value: bytes) -> api.Mutation:
     put = api.Put(cells=[api.Cell(column=b"value", value=value)])
-    return api.Mutation(table=table, row_key=row_key, put=put)
+    return api.Mutation(table=table, row_key=row_key, put=put, idempotency_key=b"key")
 
 
 def run_grpcurl(*arguments: str) -> str:
@@ -66,10 +66,12 @@ def test_mutations_that_are_unsafe_to_retry_need_a_key(
         api.Mutation(table=table, row_key=b"1", increment=increment),
         api.Mutation(table=table, row_key=b"2", append=api.Append(suffixes=cells)),
         api.Mutation(table=table, row_key=b"3", put=api.Put(cells=cells), condition=is_absent),
+        api.Mutation(table=table, row_key=b"4", put=api.Put(cells=cells)),
+        api.Mutation(table=table, row_key=b"5", delete=api.Delete()),
     ]
     outcomes = write_requests(gateway, [api.WriteRequest(mutations=mutations)])
 
-    assert [outcome.status for outcome in outcomes] == [api.Outcome.NOT_APPLIED] * 3
+    assert [outcome.status for outcome in outcomes] == [api.Outcome.NOT_APPLIED] * 5
     assert all("needs an idempotency_key" in outcome.error_message for outcome in outcomes)
     assert list(client.scan(table)) == []
 

@@ -12,7 +12,7 @@ So a caller that resends a put elsewhere and then writes the row again can lose 
 
 | Option | Built | Result |
 |---|---|---|
-| Keys only on increments, appends and conditions | As the API's minimum | Counters are exact, but a delayed put overwrites a later write. |
+| Keys only on increments, appends and conditions | The API's minimum in 0.3.0, and now only on request | Counters are exact, but a delayed put overwrites a later write. |
 | Deadlines on the gateway's clock, and a wait before a row's next write | No | Every gateway failure would stall the busy rows for the delivery timeout, 30 s. |
 | The caller's session as the servers' nonce | No | It costs the servers nothing, and pipelines a row. But a range's mark needs each request to hold a prefix of the session's unresolved mutations (I6), which a stateless gateway cannot know. |
 | A key on every mutation, with a row's writes pipelined | No | The old gateway can fail the first write (`BUFFER_FULL`), save the second, and report neither. The resend then applies the first one last. |
@@ -22,6 +22,25 @@ The choice has two costs. A put with a key took the servers 27 to 38 µs of CPU,
 And one row takes 190 to 390 puts a second from one writer. The writer sets `flush` for such rows, so that they skip the gateway's linger.
 
 A condition needs a key because its retry would see its own effect: `ABSENT` would report failure to the caller that has won. The stored key repeats the first answer.
+
+## Unknown writes
+
+A write that has timed out in Python can still wait in a gateway. Its key must be stored before the row's next write is sent, unless both are increments.
+
+| Option | Result |
+|---|---|
+| A deadline in the request | It needs the caller's clock, or a new field that the gateway relates to its own. |
+| Always store the key with a mutation that has no effect | A replay of the input from a checkpoint then gets `KEY_CONFLICT` for an event that was never counted. |
+| Repeat the write in the background until it is decided | After a long outage, that can outlast the key's retention and count twice. It also fills the buffer. |
+| Repeat it only before a conflicting write | **Chosen.** The application's own repetition stays valid, and an idle row costs no request. |
+
+The mutation without an effect remains for three cases: a write that is older than 10 minutes, since the writer does not know the retention; one beyond the memory for such writes; and one whose repetition is
+rejected, since a rejection stores no key and the next write can remove its cause. It deletes an absent column, because a false condition would need more than the grant `write`.
+
+## Cancellation
+
+gRPC runs a call's callbacks one at a time, so a blocked one delays `onCancel`. The gateway therefore interrupts the thread from the call's `Context`. That alone would only move the backlog into the Java client,
+so an interrupted blocking read cancels its operation there. The futures that applications hold still cancel nothing.
 
 ## Grants
 

@@ -9,8 +9,8 @@ with rowshard.Client("127.0.0.1:7300") as client, client.create_writer() as writ
 from rowshard._changes import CellChange, Change, ChangeBatch
 from rowshard._client import Client
 from rowshard._errors import FlushError, RowshardError, WriteError, WriteStatus
+from rowshard._pending_write import PendingWrite
 from rowshard._types import Condition, Range, Row, WriteResult
-from rowshard._write_buffer import PendingWrite
 from rowshard._writer import Writer
 
 __all__ = [

@@ -6,12 +6,12 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self, TypeVar
 
-import grpc
 from google.protobuf.message import Message
 
 from rowshard._changes import Change, ChangeBatch, StartPosition, convert_change
-from rowshard._errors import RowshardError, convert_rpc_error, is_permanent
-from rowshard._gateways import METHOD_PREFIX, Gateway, GatewayList, compute_retry_delay
+from rowshard._errors import RowshardError
+from rowshard._gateways import SILENCE_TIMEOUT, GatewayList
+from rowshard._read_call import GatewayDelayedError, ReadCall
 from rowshard._types import Data, Range, Row, encode_data
 from rowshard._write_buffer import WriteBuffer
 from rowshard._writer import Writer, close_writers, encode_columns
@@ -19,9 +19,15 @@ from rowshard.gateway.v1 import gateway_pb2
 
 _Response = TypeVar("_Response")
 
+# Three years. A gRPC deadline far beyond that overflows, and the call then never returns.
+_MAX_TIMEOUT = 1e8
+
 
 class Client:
-    """A client of one cluster's gateways. Thread-safe, but not usable after a fork."""
+    """A client of one cluster's gateways. Thread-safe.
+
+    gRPC does not survive a fork, so the child of a process that has used a client cannot use any.
+    """
 
     def __init__(
         self,
@@ -43,7 +49,7 @@ class Client:
             raise ValueError(f"gateways={gateways!r} must list host:port addresses")
         if not timeout > 0:
             raise ValueError(f"timeout={timeout} must be positive")
-        self._timeout = timeout
+        self._timeout = min(timeout, _MAX_TIMEOUT)
         directory = None if tls_directory is None else Path(tls_directory)
         self._gateways = GatewayList(addresses, directory)
         self._writers: set[Writer] = set()
@@ -63,7 +69,8 @@ class Client:
         """
         if buffer_bytes <= 0:
             raise ValueError(f"buffer_bytes={buffer_bytes} must be positive")
-        self._get_gateway()
+        self._check_open()
+        self._gateways.get_current()
         buffer = WriteBuffer(buffer_bytes, self._timeout)
         writer = Writer(self._gateways, buffer, deduplicate_puts, self._writers.discard)
         self._writers.add(writer)
@@ -114,12 +121,13 @@ class Client:
             row_limit=row_limit,
         )
 
-        def convert_responses(encodings: Iterator[bytes]) -> Iterator[Row]:
+        def convert_responses(encodings: Iterator[bytes]) -> Iterator[list[Row]]:
             for response in map(gateway_pb2.ScanResponse.FromString, encodings):
-                yield from map(_convert_row, response.rows)
-                _skip_rows(request, response.rows)
+                _skip_rows(request, response)
+                yield list(map(_convert_row, response.rows))
 
-        return self._stream_method("Scan", request, convert_responses)
+        pages = self._create_call("Scan", request).stream_results(convert_responses)
+        return (row for page in pages for row in page)
 
     def list_ranges(self, table: str) -> list[Range]:
         """Returns the table's ranges in key order."""
@@ -155,6 +163,7 @@ class Client:
 
         def convert_responses(encodings: Iterator[bytes]) -> Iterator[ChangeBatch]:
             changes: list[Change] = []
+            delay_start_time = None
             for response in map(gateway_pb2.ReadChangesResponse.FromString, encodings):
                 changes += map(convert_change, response.changes)
                 if response.HasField("batch_end"):
@@ -164,8 +173,15 @@ class Client:
                         changes, end.cursor, end.watermark_millis, end.delay_reason or None
                     )
                     changes = []
+                    # The gateway may be cut off from a server that another one reaches.
+                    if not end.delay_reason or len(self._gateways) == 1:
+                        delay_start_time = None
+                    elif delay_start_time is None:
+                        delay_start_time = time.monotonic()
+                    elif time.monotonic() - delay_start_time > SILENCE_TIMEOUT:
+                        raise GatewayDelayedError
 
-        return self._stream_method("ReadChanges", request, convert_responses)
+        return self._create_call("ReadChanges", request).stream_results(convert_responses)
 
     def close(self) -> None:
         """Closes the open writers, which raises a FlushError for their failures."""
@@ -181,79 +197,27 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _get_gateway(self) -> Gateway:
+    def _check_open(self) -> None:
         if self._is_closed:
             raise RowshardError("CLIENT_CLOSED", "the client is closed")
-        return self._gateways.get_current()
+
+    def _create_call(self, method: str, request: Message) -> ReadCall:
+        return ReadCall(self._gateways, self._timeout, method, request)
 
     def _call_method(
         self, method: str, request: Message, parser: Callable[[bytes], _Response]
     ) -> _Response:
-        retrier = _Retrier(self._gateways, self._timeout)
-        while True:
-            gateway = self._get_gateway()
-            call = gateway.channel.unary_unary(METHOD_PREFIX + method)
-            try:
-                return parser(call(request.SerializeToString(), timeout=retrier.get_time_left()))
-            except grpc.RpcError as failure:
-                retrier.handle_failure(failure, gateway)
-
-    def _stream_method(
-        self,
-        method: str,
-        request: Message,
-        converter: Callable[[Iterator[bytes]], Iterator[_Response]],
-    ) -> Iterator[_Response]:
-        """Repeats a failed call with `request`, which `converter` advances past its results."""
-        retrier: _Retrier | None = _Retrier(self._gateways, self._timeout)
-        while True:
-            gateway = self._get_gateway()
-            call = gateway.channel.unary_stream(METHOD_PREFIX + method)(request.SerializeToString())
-            try:
-                for result in converter(call):
-                    yield result
-                    retrier = None
-                return
-            except grpc.RpcError as failure:
-                retrier = retrier or _Retrier(self._gateways, self._timeout)
-                retrier.handle_failure(failure, gateway)
-            finally:
-                call.cancel()
+        return parser(self._create_call(method, request).fetch_response())
 
 
-class _Retrier:
-    """The deadline and the backoff of one read."""
-
-    def __init__(self, gateways: GatewayList, timeout: float) -> None:
-        self._gateways = gateways
-        self._timeout = timeout
-        self._deadline = time.monotonic() + timeout
-        self._failure_count = 0
-
-    def get_time_left(self) -> float:
-        return self._deadline - time.monotonic()
-
-    def handle_failure(self, failure: grpc.RpcError, gateway: Gateway) -> None:
-        """Waits for the next attempt, or raises a RowshardError."""
-        cause = convert_rpc_error(failure, gateway.address)
-        if is_permanent(failure):
-            raise cause from None
-        self._gateways.report_failure(gateway)
-        self._failure_count += 1
-        delay = compute_retry_delay(self._failure_count)
-        if delay >= self.get_time_left():
-            message = f"no answer within timeout={self._timeout} s; {cause}"
-            raise RowshardError("TIMEOUT", message) from None
-        time.sleep(delay)
-
-
-def _skip_rows(request: gateway_pb2.ScanRequest, rows: Sequence[gateway_pb2.Row]) -> None:
+def _skip_rows(request: gateway_pb2.ScanRequest, response: gateway_pb2.ScanResponse) -> None:
+    rows = response.rows
     if request.HasField("row_limit"):
         request.row_limit -= len(rows)
     if request.reverse:
-        request.end_key = rows[-1].key
+        request.end_key = response.resume_key or rows[-1].key
     else:
-        request.start_key = rows[-1].key + b"\0"
+        request.start_key = response.resume_key or rows[-1].key + b"\0"
 
 
 def _create_selection(

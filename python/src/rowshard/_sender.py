@@ -1,106 +1,142 @@
-"""The threads that move a WriteBuffer's writes to a gateway."""
+"""The threads that move a writer's writes to a gateway."""
 
 import threading
 from collections.abc import Callable, Iterator
 
 import grpc
 
-from rowshard._errors import RowshardError, convert_rpc_error, is_permanent
-from rowshard._gateways import METHOD_PREFIX, Gateway, GatewayList, compute_retry_delay
+from rowshard._errors import RowshardError, convert_rpc_error
+from rowshard._gateways import METHOD_PREFIX, Failover, Gateway, GatewayList
 from rowshard._write_buffer import WriteBuffer
+from rowshard._write_queue import WriteQueue
 from rowshard.gateway.v1 import gateway_pb2
 
-_TIMER_INTERVAL = 0.05
 _CLOSE_TIMEOUT = 1.0
+_WRITE_PATH = METHOD_PREFIX + "Write"
+
+# With this option, gRPC starts no thread for a call with one request.
+_SINGLE_THREADED_OPTIONS = [("SingleThreadedUnaryStream", 1)]
 
 
 class Sender:
     """Keeps one Write stream open, and replaces it on the next gateway when it fails."""
 
-    def __init__(self, gateways: GatewayList, buffer: WriteBuffer) -> None:
+    def __init__(
+        self,
+        gateways: GatewayList,
+        buffer: WriteBuffer,
+        queue: WriteQueue,
+        allows_unkeyed_writes: bool,
+    ) -> None:
         self._gateways = gateways
         self._buffer = buffer
-        self._stopped = threading.Event()
+        self._queue = queue
+        self._metadata = [("rowshard-unkeyed-writes", "true")] if allows_unkeyed_writes else []
+        self._failover = Failover(gateways, buffer.timeout)
         self._call: grpc.Call | None = None
-        self._failure_count = 0
-        self._stream_thread = self._start_thread(self._run_streams)
-        self._start_thread(self._run_timers)
+        self._can_start_threads = True
+        self._stopped = threading.Event()
+        self._stream_thread = _start_thread(self._run_streams)
+        self._command_thread = _start_thread(self._run_commands)
 
     def stop_threads(self, cause: RowshardError) -> None:
+        self._queue.request_stop(cause)
+        self._command_thread.join(2 * _CLOSE_TIMEOUT)
+
+    def _run_commands(self) -> None:
+        self._queue.run_commands()
         self._stopped.set()
-        self._buffer.stop_buffer(cause)
         # The gateway would count a cancelled stream as a failed call.
-        if threading.current_thread() is not self._stream_thread:
-            self._stream_thread.join(_CLOSE_TIMEOUT)
+        self._stream_thread.join(_CLOSE_TIMEOUT)
         call = self._call
         if call is not None:
             call.cancel()
 
-    def _start_thread(self, loop: Callable[[], None]) -> threading.Thread:
-        thread = threading.Thread(
-            target=self._run_loop, args=[loop], name="rowshard-writer", daemon=True
-        )
-        thread.start()
-        return thread
-
-    def _run_loop(self, loop: Callable[[], None]) -> None:
+    def _run_streams(self) -> None:
         try:
-            loop()
+            while self._buffer.wait_for_writes():
+                self._run_attempt()
         except Exception as failure:
             # Otherwise a flush would wait forever.
-            self.stop_threads(RowshardError("INTERNAL", repr(failure)))
+            self._queue.request_stop(RowshardError("INTERNAL", repr(failure)))
 
-    def _run_timers(self) -> None:
-        while self._buffer.wait_for_writes() and not self._stopped.wait(_TIMER_INTERVAL):
-            self._buffer.run_timers()
-
-    def _run_streams(self) -> None:
-        while self._buffer.wait_for_writes():
-            gateway = self._gateways.get_current()
-            try:
+    def _run_attempt(self) -> None:
+        failure = None
+        try:
+            if self._can_start_threads:
+                gateway = self._failover.select_gateway()
                 reason = self._run_stream(gateway)
-                cause = RowshardError("UNAVAILABLE", f"gateway={gateway.address} {reason}")
-                self._buffer.end_stream(cause, is_permanent=False)
-            except grpc.RpcError as failure:
-                cause = convert_rpc_error(failure, gateway.address)
-                self._buffer.end_stream(cause, is_permanent(failure))
-            if not self._stopped.is_set():
-                self._gateways.report_failure(gateway)
-            self._failure_count += 1
-            self._stopped.wait(compute_retry_delay(self._failure_count))
+            else:
+                gateway = self._gateways.connect_current(options=_SINGLE_THREADED_OPTIONS)
+                reason = self._run_single_requests(gateway)
+            cause = RowshardError("UNAVAILABLE", f"gateway={gateway.address} {reason}")
+        except grpc.RpcError as error:
+            failure, cause = error, convert_rpc_error(error, gateway.address)
+        if not self._buffer.is_stopped:
+            may_retry = self._failover.record_failure(gateway, failure)
+            self._buffer.end_stream(cause, is_permanent=not may_retry)
+            self._stopped.wait(self._failover.compute_delay())
 
     def _run_stream(self, gateway: Gateway) -> str:
         """Returns why the stream has ended, unless it raises an RpcError."""
         stream_number = self._buffer.get_stream_number()
         may_send = threading.Event()
-        write = gateway.channel.stream_stream(
-            METHOD_PREFIX + "Write", response_deserializer=gateway_pb2.WriteResponse.FromString
-        )
-        call = self._call = write(self._generate_requests(stream_number, may_send))
+        write = gateway.channel.stream_stream(_WRITE_PATH)
+        requests = self._generate_requests(stream_number, may_send)
         try:
-            if self._stopped.is_set():
+            call = self._call = write(requests, metadata=self._metadata)
+        except RuntimeError:
+            # CPython 3.12.0 to 3.12.2 starts no thread after the main one, as in the flush at exit.
+            # The channel now has a call that nothing completes, so closing it would block forever.
+            self._gateways.discard_channel(gateway)
+            self._can_start_threads = False
+            self._run_streams()
+            threading.Event().wait()  # This frame keeps the garbage collector from closing it.
+            raise
+        try:
+            if self._buffer.is_stopped:
                 return "is no longer needed"
             # A write that is not sent before a refusal of the stream is known to have no effect.
             if any(key == "rowshard-release" for key, _ in call.initial_metadata() or ()):
                 may_send.set()
-            return self._read_responses(call)
+            return self._read_responses(call) or "has ended the stream"
         finally:
             call.cancel()
             if not may_send.is_set():
                 self._buffer.invalidate_stream()
                 may_send.set()
 
+    def _run_single_requests(self, gateway: Gateway) -> str:
+        """Like _run_stream, with one call for each request."""
+        stream_number = self._buffer.get_stream_number()
+        write = gateway.channel.unary_stream(_WRITE_PATH)
+        while (request := self._buffer.take_request(stream_number)) is not None:
+            call = self._call = write(request, metadata=self._metadata)
+            try:
+                if reason := self._read_responses(call):
+                    return reason
+            finally:
+                call.cancel()
+        return "is no longer needed"
+
     def _generate_requests(self, stream_number: int, may_send: threading.Event) -> Iterator[bytes]:
         may_send.wait()
         while (request := self._buffer.take_request(stream_number)) is not None:
             yield request
 
-    def _read_responses(self, responses: Iterator[gateway_pb2.WriteResponse]) -> str:
-        for response in responses:
+    def _read_responses(self, encodings: Iterator[bytes]) -> str | None:
+        """Returns a reason to leave the gateway, or None at the end of the responses."""
+        for response in map(gateway_pb2.WriteResponse.FromString, encodings):
             has_saved, has_timed_out = self._buffer.handle_outcomes(response.outcomes)
             if has_saved:
-                self._failure_count = 0
+                self._failover.record_progress()
             # The gateway may be cut off from a server that another one reaches.
             if has_timed_out and len(self._gateways) > 1:
                 return "has timed out on a write"
-        return "has ended the stream"
+        return None
+
+
+def _start_thread(loop: Callable[[], None]) -> threading.Thread:
+    thread = threading.Thread(target=loop, name="rowshard-writer", daemon=True)
+    thread.start()
+    return thread

@@ -1,76 +1,28 @@
 """The state of a writer's unfinished writes, without any I/O."""
 
 import heapq
-import os
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from typing import TypeAlias
 
-from rowshard._errors import FlushError, RowshardError, WriteError, WriteStatus
+from rowshard._errors import RowshardError, WriteError, WriteStatus
 from rowshard._gateways import compute_retry_delay
-from rowshard._types import WriteResult
+from rowshard._pending_write import PendingWrite, RowId
+from rowshard._unknown_writes import UnknownWrites, create_fence, is_fence
+from rowshard._write_group import WriteGroup
 from rowshard.gateway.v1 import gateway_pb2
 
 _TARGET_REQUEST_BYTES = 1 << 20
-_MAX_LISTED_FAILURE_COUNT = 100_000
 
-# The Python objects of one write.
-_WRITE_OVERHEAD_BYTES = 500
+# The failures of a repetition that a delayed attempt would get too.
+_DECIDING_CODES = frozenset({"INVALID_ARGUMENT", "KEY_CONFLICT", "KEY_EXPIRED"})
 
 # Protobuf merges concatenated messages, so a request is a join of encoded parts.
 _FLUSH_PART = gateway_pb2.WriteRequest(flush=True).SerializeToString()
 
-
-class PendingWrite:
-    """One write of a Writer."""
-
-    __slots__ = (
-        "_buffer",
-        "_commutes",
-        "_deadline",
-        "_encoding",
-        "_failure_count",
-        "_id",
-        "_is_indeterminate",
-        "_outcome",
-        "_row",
-        "idempotency_key",
-    )
-
-    def __init__(
-        self,
-        buffer: "WriteBuffer",
-        write_id: int,
-        row: tuple[str, bytes],
-        idempotency_key: bytes | None,
-        encoding: bytes,
-        commutes: bool,
-    ) -> None:
-        self.idempotency_key = idempotency_key
-        self._buffer = buffer
-        self._id = write_id
-        self._row = row
-        self._encoding = encoding
-        self._commutes = commutes
-        self._deadline = 0.0
-        self._failure_count = 0
-        # Whether an earlier attempt may have taken effect, or still may.
-        self._is_indeterminate = False
-        self._outcome: gateway_pb2.Outcome | WriteError | None = None
-
-    def is_done(self) -> bool:
-        return self._outcome is not None
-
-    def wait_for_result(self) -> WriteResult:
-        """Waits until the write is saved, or raises its WriteError, which flush raises too."""
-        self._buffer.wait_for_outcomes(self.is_done)
-        outcome = self._outcome
-        if isinstance(outcome, WriteError):
-            raise outcome
-        assert outcome is not None
-        counters = {counter.column: counter.value for counter in outcome.counters}
-        return WriteResult(not outcome.condition_failed, outcome.duplicate, counters)
+Command: TypeAlias = PendingWrite | Callable[[], None]
 
 
 class _RowState:
@@ -85,7 +37,7 @@ class _RowState:
 
 
 class WriteBuffer:
-    """Decides which writes are sent, retried and failed. Thread-safe.
+    """Decides which writes are sent, retried and failed. Thread-safe for the writer's own threads.
 
     A write becomes active, and can be sent, only when every earlier write of its row has finished
     or commutes with it. With that rule and an idempotency key, no retry and no delayed attempt can
@@ -93,17 +45,17 @@ class WriteBuffer:
     """
 
     def __init__(self, capacity_bytes: int, timeout: float) -> None:
-        self._capacity_bytes = capacity_bytes
-        self._timeout = timeout
-        self._process_id = os.getpid()
+        # Any thread may read these four.
+        self.timeout = timeout
+        self.free_bytes = capacity_bytes
+        self.open_group = WriteGroup()
+        self.is_stopped = False
         self._lock = threading.Lock()
-        self._has_outcomes = threading.Condition(self._lock)
         self._has_work = threading.Condition(self._lock)
-        self._used_bytes = 0
+        self._waiters: list[tuple[Callable[[], bool], Callable[[], None]]] = []
         # Most rows have one unfinished write, which then stands for their state.
-        self._rows: dict[tuple[str, bytes], PendingWrite | _RowState] = {}
-        # In the order of the calls, and so of the flushes that cover them.
-        self._unfinished: dict[int, PendingWrite] = {}
+        self._rows: dict[RowId, PendingWrite | _RowState] = {}
+        self._unknown = UnknownWrites(capacity_bytes)
         # In the order of their deadlines.
         self._active: dict[int, PendingWrite] = {}
         # Each active write is in one of these three. The first two can also hold finished ones.
@@ -113,61 +65,50 @@ class WriteBuffer:
         self._stream_number = 0
         self._is_flush_due = False
         self._is_closing = False
-        self._is_stopped = False
         self._last_cause = "no gateway has answered"
-        self._failure_count = 0
-        self._failures: list[WriteError] = []
 
-    def add_write(self, write: PendingWrite) -> None:
-        """Blocks while the buffer is full."""
+    def run_commands(self, commands: Iterable[Command]) -> int:
+        """Adds the writes and calls the functions, in order. Returns the size of the writes."""
         with self._lock:
-            while self._used_bytes >= self._capacity_bytes:
-                self._check_process()
-                self._has_outcomes.wait()
-            if self._is_closing:
-                raise RowshardError("CLIENT_CLOSED", "the writer is closed")
-            self._used_bytes += len(write._encoding) + _WRITE_OVERHEAD_BYTES
-            self._unfinished[write._id] = write
-            row = self._rows.setdefault(write._row, write)
-            if row is write:
-                self._activate_write(write)
-                return
-            if isinstance(row, PendingWrite):
-                row = self._rows[write._row] = _RowState(row._commutes)
-            row.waiting.append(write)
-            self._activate_waiting(row)
+            earlier_free_bytes = self.free_bytes
+            for command in commands:
+                if not isinstance(command, PendingWrite):
+                    command()
+                elif not self._is_closing:
+                    self._accept_write(command)
+            return earlier_free_bytes - self.free_bytes
 
-    def wait_for_outcomes(self, predicate: Callable[[], bool]) -> None:
-        self._check_process()
-        with self._lock:
-            if not predicate():
-                self._is_flush_due = True
-                self._has_work.notify_all()
-                self._has_outcomes.wait_for(predicate)
+    def add_waiter(self, predicate: Callable[[], bool], listener: Callable[[], None]) -> None:
+        """A command that calls `listener` once `predicate` holds, or the buffer has stopped."""
+        if self.is_stopped or predicate():
+            listener()
+        else:
+            self._waiters.append((predicate, listener))
+            self._is_flush_due = True
+            self._has_work.notify_all()
 
-    def flush_writes(self, is_closing: bool) -> None:
-        self._check_process()
-        with self._lock:
-            self._is_closing |= is_closing
-            earlier = list(self._unfinished.values())
+    def start_group(self, is_closing: bool) -> WriteGroup:
+        """A command that returns a new group for the later writes."""
+        self._is_closing |= is_closing
+        group = self.open_group.successor = WriteGroup(self.open_group.index + 1)
+        self.open_group = group
+        return group
 
-        def are_all_done() -> bool:
-            while earlier and earlier[-1].is_done():
-                earlier.pop()
-            return not earlier
+    def stop_buffer(self, cause: RowshardError) -> None:
+        """A command that fails the remaining writes, and releases the threads that wait."""
+        self.start_group(is_closing=True)
+        self._end_stream(cause, is_permanent=True)
+        self.is_stopped = True
+        self._wake_waiters()
 
-        self.wait_for_outcomes(are_all_done)
-        with self._lock:
-            failure_count, failures = self._failure_count, self._failures
-            self._failure_count, self._failures = 0, []
-        if failure_count > 0:
-            raise FlushError(failure_count, failures)
+    def has_active_writes(self) -> bool:
+        return bool(self._active)
 
     def wait_for_writes(self) -> bool:
         """Waits for an active write, and returns False instead if the buffer is stopped."""
         with self._lock:
-            self._has_work.wait_for(lambda: self._active or self._is_stopped)
-            return not self._is_stopped
+            self._has_work.wait_for(lambda: self._active or self.is_stopped)
+            return not self.is_stopped
 
     def get_stream_number(self) -> int:
         return self._stream_number
@@ -180,7 +121,7 @@ class WriteBuffer:
     def take_request(self, stream_number: int) -> bytes | None:
         """Waits for the next encoded WriteRequest of a stream, or returns None after its end."""
         with self._lock:
-            while stream_number == self._stream_number:
+            while stream_number == self._stream_number and not self.is_stopped:
                 parts = self._take_sendable()
                 if self._is_flush_due and not self._sendable:
                     self._is_flush_due = False
@@ -196,31 +137,25 @@ class WriteBuffer:
         saved = gateway_pb2.Outcome.SAVED
         with self._lock:
             for outcome in outcomes:
+                is_saved = outcome.status == saved
+                # Also for a write whose own timeout was shorter than the gateway's.
+                has_timed_out |= not is_saved and outcome.error_code == "TIMEOUT"
                 write = self._in_flight.pop(outcome.id, None)
                 if write is None:
                     continue
-                if outcome.status == saved:
+                if is_saved:
                     has_saved = True
                     self._finish_active(write, outcome)
                 else:
-                    has_timed_out |= outcome.error_code == "TIMEOUT"
                     self._handle_failure(write, outcome)
-            self._has_outcomes.notify_all()
+            self._wake_waiters()
         return has_saved, has_timed_out
 
     def end_stream(self, cause: RowshardError, is_permanent: bool) -> None:
         """Makes the unanswered writes sendable again, or fails all if the cause is permanent."""
         with self._lock:
-            self._stream_number += 1
-            self._last_cause = str(cause)
-            for write in self._in_flight.values():
-                write._is_indeterminate = True
-            self._sendable.extendleft(reversed(self._in_flight.values()))
-            self._in_flight.clear()
-            if is_permanent:
-                for write in list(self._active.values()):
-                    self._abandon_write(write, cause.code, cause.message)
-            self._has_work.notify_all()
+            self._end_stream(cause, is_permanent)
+            self._wake_waiters()
 
     def run_timers(self) -> None:
         """Fails the writes that are past their deadlines, and starts the retries that are due."""
@@ -232,23 +167,55 @@ class WriteBuffer:
                     break
                 expired.append(write)
             for write in expired:
-                message = f"not saved within timeout={self._timeout} s; {self._last_cause}"
+                message = f"not saved within timeout={self.timeout} s; {self._last_cause}"
                 self._abandon_write(write, "TIMEOUT", message)
             while self._delayed and self._delayed[0][0] <= now:
                 self._sendable.append(heapq.heappop(self._delayed)[2])
                 self._has_work.notify_all()
             while self._sendable and self._sendable[0].is_done():
                 self._sendable.popleft()
+            if expired:
+                self._wake_waiters()
 
-    def stop_buffer(self, cause: RowshardError) -> None:
-        """Fails the remaining writes, and releases the threads that wait for work."""
-        with self._lock:
-            self._is_closing = self._is_stopped = True
-        self.end_stream(cause, is_permanent=True)
+    def _end_stream(self, cause: RowshardError, is_permanent: bool) -> None:
+        self._stream_number += 1
+        self._last_cause = str(cause)
+        for write in self._in_flight.values():
+            write._is_indeterminate = True
+        self._sendable.extendleft(reversed(self._in_flight.values()))
+        self._in_flight.clear()
+        if is_permanent:
+            for write in list(self._active.values()):
+                self._abandon_write(write, cause.code, cause.message)
+        self._has_work.notify_all()
 
-    def _check_process(self) -> None:
-        if self._process_id != os.getpid():
-            raise RowshardError("CLIENT_CLOSED", "a writer cannot be used after a fork")
+    def _wake_waiters(self) -> None:
+        waiters, self._waiters = self._waiters, []
+        for predicate, listener in waiters:
+            if self.is_stopped or predicate():
+                listener()
+            else:
+                self._waiters.append((predicate, listener))
+
+    def _accept_write(self, write: PendingWrite) -> None:
+        if write._row in self._unknown.rows:
+            for predecessor in self._unknown.take_predecessors(write):
+                self._enqueue_write(predecessor)
+        write._is_accepted = True
+        write._group = self.open_group
+        self.open_group.unfinished_count += 1
+        self._enqueue_write(write)
+
+    def _enqueue_write(self, write: PendingWrite) -> None:
+        self.free_bytes -= write._size_bytes
+        row = self._rows.setdefault(write._row, write)
+        if row is write:
+            self._activate_write(write)
+            return
+        if isinstance(row, PendingWrite):
+            row = self._rows[write._row] = _RowState(row._commutes)
+        row.waiting.append(write)
+        self._activate_waiting(row)
 
     def _activate_waiting(self, row: _RowState) -> None:
         while row.waiting and (
@@ -260,7 +227,7 @@ class WriteBuffer:
             self._activate_write(write)
 
     def _activate_write(self, write: PendingWrite) -> None:
-        write._deadline = time.monotonic() + self._timeout
+        write._deadline = time.monotonic() + self.timeout
         if not self._sendable or not self._active:
             self._has_work.notify_all()
         self._active[write._id] = write
@@ -286,12 +253,24 @@ class WriteBuffer:
             self._last_cause = f"{outcome.error_code}: {outcome.error_message}"
             write._failure_count += 1
             retry_time = time.monotonic() + compute_retry_delay(write._failure_count)
-            heapq.heappush(self._delayed, (retry_time, write._id, write))
+            heapq.heappush(self._delayed, (retry_time, id(write), write))
+        elif write._group is None and outcome.error_code in _DECIDING_CODES:
+            self._finish_repetition(write, outcome)
         elif write._is_indeterminate:
             self._abandon_write(write, outcome.error_code, outcome.error_message)
         else:
             failure = self._record_failure(write, outcome.error_code, outcome.error_message)
             self._finish_active(write, failure)
+
+    def _finish_repetition(self, write: PendingWrite, outcome: gateway_pb2.Outcome) -> None:
+        # A rejection stores no key, and the row's next write may remove its cause.
+        if outcome.error_code == "INVALID_ARGUMENT" and not is_fence(write):
+            fence = create_fence(write)
+            row = self._rows[write._row]
+            if isinstance(row, _RowState):
+                self.free_bytes -= fence._size_bytes
+                row.waiting.appendleft(fence)
+        self._finish_active(write, outcome)
 
     def _abandon_write(self, write: PendingWrite, code: str, message: str) -> None:
         """Also fails the row's waiting writes, which an attempt of `write` could overwrite."""
@@ -303,14 +282,14 @@ class WriteBuffer:
             reason = f"an earlier write to the row has failed: {message}"
             self._finish_write(later, self._record_failure(later, code, reason))
         self._finish_active(write, failure)
-        self._has_outcomes.notify_all()
 
     def _record_failure(self, write: PendingWrite, code: str, message: str) -> WriteError:
         status = WriteStatus.UNKNOWN if write._is_indeterminate else WriteStatus.NOT_APPLIED
         failure = WriteError(code, message, status, *write._row, write.idempotency_key)
-        self._failure_count += 1
-        if len(self._failures) < _MAX_LISTED_FAILURE_COUNT:
-            self._failures.append(failure)
+        if write._group is not None:
+            write._group.add_failure(failure)
+        if write._is_indeterminate and write.idempotency_key is not None:
+            self._unknown.add_write(write)
         return failure
 
     def _finish_active(
@@ -330,7 +309,9 @@ class WriteBuffer:
             self._rows[write._row] = row
 
     def _finish_write(self, write: PendingWrite, outcome: gateway_pb2.Outcome | WriteError) -> None:
-        self._used_bytes -= len(write._encoding) + _WRITE_OVERHEAD_BYTES
+        self.free_bytes += write._size_bytes
         write._encoding = b""
         write._outcome = outcome
-        del self._unfinished[write._id]
+        if write._group is not None:
+            write._group.unfinished_count -= 1
+            write._group = None

@@ -1,6 +1,5 @@
 """The buffered writer."""
 
-import atexit
 import itertools
 import secrets
 from collections.abc import Callable, Iterable, Mapping
@@ -8,9 +7,12 @@ from typing import Self, TypeVar
 
 from rowshard._errors import FlushError, RowshardError
 from rowshard._gateways import GatewayList
+from rowshard._pending_write import PendingWrite
+from rowshard._process import check_process, register_exit_handler, unregister_exit_handler
 from rowshard._sender import Sender
 from rowshard._types import Condition, Data, encode_data
-from rowshard._write_buffer import PendingWrite, WriteBuffer
+from rowshard._write_buffer import WriteBuffer
+from rowshard._write_queue import WriteQueue
 from rowshard.gateway.v1 import gateway_pb2
 
 # A gateway ends the stream for a request above its limits, which would fail the other writes.
@@ -40,13 +42,14 @@ class Writer:
         close_listener: Callable[["Writer"], None],
     ) -> None:
         """Use Client.create_writer instead."""
-        self._buffer = buffer
+        self._queue = WriteQueue(buffer)
+        self._wait_until = self._queue.wait_until
         self._deduplicate_puts = deduplicate_puts
         self._close_listener = close_listener
         self._ids = itertools.count(1)
         self._first_key = secrets.randbits(127)
-        self._sender = Sender(gateways, buffer)
-        atexit.register(self.close)
+        self._sender = Sender(gateways, buffer, self._queue, not deduplicate_puts)
+        register_exit_handler(self.close)
 
     def put(
         self,
@@ -155,15 +158,19 @@ class Writer:
         )
 
     def flush(self) -> None:
-        """Waits for all earlier writes, and raises a FlushError for those that have failed."""
-        self._buffer.flush_writes(is_closing=False)
+        """Waits for all earlier writes, and raises a FlushError for those that have failed.
+
+        It omits only the failures that another flush had already raised when this one began.
+        """
+        self._queue.flush_writes(is_closing=False)
 
     def close(self) -> None:
         """Flushes, and stops the writer's threads. Also runs when the interpreter exits."""
+        check_process()
         try:
-            self._buffer.flush_writes(is_closing=True)
+            self._queue.flush_writes(is_closing=True)
         finally:
-            atexit.unregister(self.close)
+            unregister_exit_handler(self.close)
             self._sender.stop_threads(RowshardError("CLIENT_CLOSED", "the writer is closed"))
             self._close_listener(self)
 
@@ -211,8 +218,8 @@ class Writer:
             raise ValueError(
                 f"the mutation of {len(encoding)} bytes exceeds the limit of {_MAX_MUTATION_BYTES}"
             )
-        write = PendingWrite(self._buffer, write_id, row, key, encoding, commutes)
-        self._buffer.add_write(write)
+        write = PendingWrite(self._wait_until, write_id, row, key, encoding, commutes)
+        self._queue.add_write(write)
         return write
 
 

@@ -209,10 +209,12 @@ class ScanRequest(_message.Message):
     def __init__(self, table: _Optional[str] = ..., start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., selection: _Optional[_Union[Selection, _Mapping]] = ..., reverse: bool = ..., row_limit: _Optional[int] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
-    __slots__ = ("rows",)
+    __slots__ = ("rows", "resume_key")
     ROWS_FIELD_NUMBER: _ClassVar[int]
+    RESUME_KEY_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[Row]
-    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ...) -> None: ...
+    resume_key: bytes
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., resume_key: _Optional[bytes] = ...) -> None: ...
 
 class ListRangesRequest(_message.Message):
     __slots__ = ("table",)

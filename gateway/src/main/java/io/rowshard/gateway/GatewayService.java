@@ -42,7 +42,8 @@ final class GatewayService {
       Status.UNAVAILABLE.withDescription("the gateway is stopping");
 
   private interface CallFactory<Q, R> {
-    ServerCall.Listener<Request<Q>> createCall(ServerCall<?, R> call, RowshardClient client);
+    ServerCall.Listener<Request<Q>> createCall(
+        ServerCall<?, R> call, Metadata headers, RowshardClient client);
   }
 
   private final ClientPool clients;
@@ -74,8 +75,8 @@ final class GatewayService {
                 GatewayGrpc.getWriteMethod(),
                 WriteRequest.getDefaultInstance(),
                 WriteRequest.parser(),
-                (call, client) -> {
-                  WriteCall writeCall = new WriteCall(call, client, budget, executor);
+                (call, headers, client) -> {
+                  WriteCall writeCall = new WriteCall(call, headers, client, budget, executor);
                   writeCalls.put(call, writeCall);
                   return writeCall;
                 }),
@@ -125,7 +126,8 @@ final class GatewayService {
 
   private static <Q, R> CallFactory<Q, R> createReadFactory(
       BiFunction<RowshardClient, Q, Iterator<R>> reader) {
-    return (call, client) -> new ReadCall<>(call, request -> reader.apply(client, request));
+    return (call, headers, client) ->
+        new ReadCall<>(call, request -> reader.apply(client, request));
   }
 
   private <Q extends Message, R> ServerMethodDefinition<Request<Q>, R> bindMethod(
@@ -133,7 +135,7 @@ final class GatewayService {
     RequestMarshaller<Q> marshaller = new RequestMarshaller<>(emptyRequest, parser, budget);
     return ServerMethodDefinition.create(
         method.toBuilder(marshaller, method.getResponseMarshaller()).build(),
-        (call, headers) -> startCall(countStatus(call), factory));
+        (call, headers) -> startCall(countStatus(call), headers, factory));
   }
 
   private <Q, R> ServerCall<Q, R> countStatus(ServerCall<Q, R> call) {
@@ -150,7 +152,7 @@ final class GatewayService {
   }
 
   private <Q, R> ServerCall.Listener<Request<Q>> startCall(
-      ServerCall<Request<Q>, R> call, CallFactory<Q, R> factory) {
+      ServerCall<Request<Q>, R> call, Metadata headers, CallFactory<Q, R> factory) {
     if (!callSlots.tryAcquire()) {
       return refuseCall(
           call,
@@ -164,7 +166,7 @@ final class GatewayService {
       callSlots.release();
       return refuseCall(call, Errors.toStatus(e));
     }
-    ServerCall.Listener<Request<Q>> listener = factory.createCall(call, lease.client());
+    ServerCall.Listener<Request<Q>> listener = factory.createCall(call, headers, lease.client());
     return new SimpleForwardingServerCallListener<>(listener) {
       @Override
       public void onCancel() {

@@ -27,7 +27,7 @@ final class Mutations {
    *
    * @throws IllegalArgumentException if it is incomplete, or a retry of it would be unsafe
    */
-  static io.rowshard.client.Mutation convertMutation(Mutation source) {
+  static io.rowshard.client.Mutation convertMutation(Mutation source, boolean allowsUnkeyed) {
     checkFieldsKnown(source);
     io.rowshard.client.Mutation mutation = convertOperation(source);
     if (source.getIdempotencyKey().isEmpty()) {
@@ -35,6 +35,12 @@ final class Mutations {
           !source.hasIncrement() && !source.hasAppend() && !source.hasCondition(),
           "an increment, an append or a mutation with a condition needs an idempotency_key");
       checkArgument(!source.hasEventTimeMillis(), "event_time_millis needs an idempotency_key");
+      checkArgument(
+          allowsUnkeyed,
+          "a put or delete needs an idempotency_key, or a delayed attempt could overwrite a later"
+              + " write; for rows that are written once, send the header '%s: true' instead, as"
+              + " the Python package does from 0.4.0 on for deduplicate_puts=False",
+          WriteCall.UNKEYED_HEADER.name());
       return mutation;
     }
     mutation = addKey(mutation, source);

@@ -41,7 +41,12 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
   private static final Metadata.Key<String> RELEASE_HEADER =
       Metadata.Key.of("rowshard-release", Metadata.ASCII_STRING_MARSHALLER);
 
+  /** A header instead of a field, which a gateway of an earlier release would refuse. */
+  static final Metadata.Key<String> UNKEYED_HEADER =
+      Metadata.Key.of("rowshard-unkeyed-writes", Metadata.ASCII_STRING_MARSHALLER);
+
   private final ServerCall<?, WriteResponse> call;
+  private final boolean allowsUnkeyed;
   private final RowshardClient client;
   private final RowWriter writer;
   private final MemoryBudget budget;
@@ -61,10 +66,12 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
 
   WriteCall(
       ServerCall<?, WriteResponse> call,
+      Metadata requestHeaders,
       RowshardClient client,
       MemoryBudget budget,
       Executor executor) {
     this.call = call;
+    allowsUnkeyed = Boolean.parseBoolean(requestHeaders.get(UNKEYED_HEADER));
     this.client = client;
     this.budget = budget;
     writer = client.createWriter();
@@ -120,7 +127,7 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
     long id = mutation.getId();
     CompletableFuture<WriteResult> future;
     try {
-      var converted = Mutations.convertMutation(mutation);
+      var converted = Mutations.convertMutation(mutation, allowsUnkeyed);
       // A blocked call holds its request's memory, and a quota can block it for hours.
       future =
           budget.isUnderPressure() && client.isThrottled(converted.getTable())
