@@ -43,7 +43,7 @@ final class RequestMarshallerTest {
       assertThat(request.status().getCode()).isIn(Status.Code.OK, Status.Code.INVALID_ARGUMENT);
       for (Mutation mutation : request.message().getMutationsList()) {
         try {
-          Mutations.convertMutation(mutation);
+          Mutations.convertMutation(mutation, /* allowsUnkeyed= */ true);
           convertedCount++;
         } catch (IllegalArgumentException e) {
           refusedCount++;
@@ -89,7 +89,7 @@ final class RequestMarshallerTest {
         Mutation.newBuilder().setDelete(Delete.newBuilder().setUnknownFields(fields)).build();
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Mutations.convertMutation(mutation))
+        .isThrownBy(() -> Mutations.convertMutation(mutation, /* allowsUnkeyed= */ true))
         .withMessageContaining("fields [9] of Delete");
   }
 
