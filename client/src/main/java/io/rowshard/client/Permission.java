@@ -4,12 +4,16 @@ package io.rowshard.client;
 public enum Permission {
   /** Gets and scans. With {@link #WRITE}, it permits every mutation. */
   READ,
-  /** Puts and deletes without a condition. Revoking it also revokes {@link #UPDATE}. */
+  /**
+   * Puts and deletes that do not read the row, so without a condition. Revoking it also revokes
+   * {@link #UPDATE}.
+   */
   WRITE,
   /**
-   * Increments and appends without {@link #READ}. Their outcomes reveal counters and the lengths of
-   * other cells. It needs {@link #WRITE}. Until an upgrade from 0.2.0 is finalized, every writer
-   * has it.
+   * Increments, appends, deletes of column ranges, and timestamps in a {@link Delete} or {@link
+   * RowMutations}, without {@link #READ}. Their outcomes reveal counters, and the names, lengths
+   * and timestamps of other cells. It needs {@link #WRITE}. Until an upgrade from 0.2.0 is
+   * finalized, every writer has it.
    */
   UPDATE
 }

@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which tables a certificate may read and write. Admins and nodes may use every table. */
 public final class Grants {
+  private static final String UPDATE = "an increment or append";
+  private static final String ROW_READ =
+      "a delete of a column range, or a timestamp in a delete or RowMutations,";
+
   private Grants() {}
 
   /** Returns why {@code caller} may not read {@code table}, or null if it may. */
@@ -27,12 +31,13 @@ public final class Grants {
    * Returns why a {@code caller} that may write {@code table} may not see the outcome of {@code
    * mutation}, which must be valid, or null if it may. A condition and the cells that an append
    * returns reveal any cell. An increment or append reveals a counter or a cell's length, also by
-   * its errors.
+   * its errors. A step with a column range or a timestamp reads the row too, and whether it fails
+   * reveals the names and timestamps of cells.
    */
   public static @Nullable String findResultDenial(
       PeerIdentity caller, TableInfo table, MutationView mutation) {
     if (mutation.getType() != MutationType.COMPOUND) {
-      return isUpdate(mutation.getType()) ? findUpdateDenial(caller, table) : null;
+      return isUpdate(mutation.getType()) ? findUpdateDenial(caller, table, UPDATE) : null;
     }
     CompoundMutation compound = mutation.getCompound();
     boolean appends = hasStep(compound, CompoundMutation.Kind.APPEND);
@@ -42,9 +47,22 @@ public final class Grants {
           ? null
           : denial + ", which a condition or an append that returns cells needs";
     }
-    return appends || hasStep(compound, CompoundMutation.Kind.INCREMENT)
-        ? findUpdateDenial(caller, table)
+    if (appends || hasStep(compound, CompoundMutation.Kind.INCREMENT)) {
+      return findUpdateDenial(caller, table, UPDATE);
+    }
+    return isBlindWriter(caller, table) && compound.steps().stream().anyMatch(Grants::readsRow)
+        ? findUpdateDenial(caller, table, ROW_READ)
         : null;
+  }
+
+  private static boolean readsRow(CompoundMutation.Step step) {
+    return step.kind().hasColumnRange() || step.hasTimestamp();
+  }
+
+  private static boolean isBlindWriter(PeerIdentity caller, TableInfo table) {
+    TableOptions options = table.getOptions();
+    return options.getBlindWritersList().contains(caller.name())
+        && !isGranted(caller, options.getReadersList());
   }
 
   private static boolean isUpdate(MutationType type) {
@@ -55,12 +73,11 @@ public final class Grants {
     return compound.steps().stream().anyMatch(step -> step.kind() == kind);
   }
 
-  private static @Nullable String findUpdateDenial(PeerIdentity caller, TableInfo table) {
-    TableOptions options = table.getOptions();
-    return options.getBlindWritersList().contains(caller.name())
-            && !isGranted(caller, options.getReadersList())
-        ? "certificate '%s' has no update or read grant on table '%s', which an increment or append needs"
-            .formatted(caller.name(), table.getName())
+  private static @Nullable String findUpdateDenial(
+      PeerIdentity caller, TableInfo table, String subject) {
+    return isBlindWriter(caller, table)
+        ? "certificate '%s' has no update or read grant on table '%s', which %s needs"
+            .formatted(caller.name(), table.getName(), subject)
         : null;
   }
 

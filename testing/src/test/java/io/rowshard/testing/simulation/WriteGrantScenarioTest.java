@@ -78,6 +78,33 @@ final class WriteGrantScenarioTest {
   }
 
   @Test
+  void mutationsThatReadTheRowNeedReadOrUpdate() {
+    startWithWriter(ClusterVersion.LATEST);
+    long nowMillis =
+        scenario
+            .simulation
+            .await(scenario.observer.get(TABLE, KEY))
+            .orElseThrow()
+            .getTimestamp("value");
+    Put timestampedPut = new Put(TABLE, KEY).add("plain", nowMillis, KEY);
+    List<Mutation> mutations =
+        List.of(
+            new Delete(TABLE, KEY).addRange(toBytes("a"), toBytes("b")),
+            new Delete(TABLE, KEY).maxTimestamp(1),
+            new Delete(TABLE, KEY).add("a").exactTimestamp(1),
+            new RowMutations(TABLE, KEY).add(timestampedPut));
+
+    mutations.forEach(mutation -> assertIsDenied(scenario.client.write(mutation)));
+    scenario.simulation.await(scenario.client.write(timestampedPut));
+
+    for (Permission permission : List.of(READ, UPDATE)) {
+      scenario.simulation.await(grant("writer", permission));
+      mutations.forEach(mutation -> scenario.simulation.await(scenario.client.write(mutation)));
+      scenario.simulation.await(revoke("writer", permission));
+    }
+  }
+
+  @Test
   void readOrUpdatePermitsIncrements() {
     startWithWriter(ClusterVersion.LATEST);
     long expectedCount = 0;
