@@ -92,7 +92,7 @@ public abstract sealed class Mutation permits Put, Increment, Append, Delete, Ro
   }
 
   /** For the client's implementation. */
-  public final void setRepetitions(Object repetitions) {
+  public final void setRepetitions(@Nullable Object repetitions) {
     this.repetitions = repetitions;
   }
 

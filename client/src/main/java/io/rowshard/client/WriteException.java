@@ -47,6 +47,11 @@ public final class WriteException extends RowshardException {
    * <p>To repeat the write, pass this copy to {@code write}. One client saves the unchanged copy
    * once, at its first successful write, so all recipients of a failure may repeat it. A further
    * write of it has no effect and reports {@link WriteResult#isDuplicate}.
+   *
+   * <p>If the status is {@code UNKNOWN}, the copy gets this same failure until {@link
+   * RowshardClient#resolve} returns {@code NOT_APPLIED}, unless it has an idempotency key or is an
+   * unconditional put or delete of a row or named columns. Each write of a modified copy is a new
+   * write.
    */
   public Mutation getMutation() {
     return mutation;

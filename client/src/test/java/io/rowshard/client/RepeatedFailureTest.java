@@ -15,8 +15,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +61,116 @@ final class RepeatedFailureTest {
     assertThat(writeAndGetCount(copy)).isOne();
     assertThat(writeAndGetCount(original)).isEqualTo(2);
     assertThat(writeAndGetCount(copy.add("other", 1))).isEqualTo(3);
+    assertThat(writeAndGetCount(copy)).isEqualTo(4);
+    assertThat(writeAndGetCount(copy)).isEqualTo(5);
+  }
+
+  @Test
+  void modifiedCopyStaysANewWriteIfItsValueReturns() {
+    Put copy = (Put) listFailureTwice(createPut("a", "on"));
+
+    for (String value : List.of("on", "off", "on", "off")) {
+      assertThat(test.await(client.write(copy.add("c", encode(value)))).isDuplicate()).isFalse();
+      assertThat(test.cluster.getCell("t", "a", "c")).isEqualTo(encode(value));
+    }
+  }
+
+  @Test
+  void copyWithAModifiedArrayStaysANewWriteIfItsValueReturns() {
+    Mutation copy = listFailureTwice(createPut("a", "0"));
+
+    for (byte value : encode("0101")) {
+      copy.getValue(0)[0] = value;
+      test.await(client.write(copy));
+      assertThat(test.cluster.getCell("t", "a", "c")).containsExactly(value);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listModifications")
+  <M extends Mutation> void eachModificationMakesACopyANewWrite(M mutation, Consumer<M> modifier) {
+    @SuppressWarnings("unchecked")
+    M copy = (M) listFailureTwice(mutation);
+    test.getServer(0).refusal = WriteOutcome.DENIED;
+    modifier.accept(copy);
+
+    var first = client.write(copy);
+    var second = client.write(copy);
+
+    assertThat(test.awaitFailure(first)).isNotSameAs(test.awaitFailure(second));
+  }
+
+  private static List<Arguments> listModifications() {
+    byte[] key = encode("a");
+    Supplier<RowMutations> row = () -> new RowMutations("t", key).add(createPut("a", "v"));
+    return List.of(
+        createModification(createPut("a", "v"), put -> put.add("c", encode("v"))),
+        createModification(createPut("a", "v"), put -> put.timestamp(1)),
+        createModification(createPut("a", "v"), put -> put.condition(Condition.isAbsent("c"))),
+        createModification(createPut("a", "v"), put -> put.getRowKey()[0]++),
+        createModification(
+            createPut("a", "v").condition(Condition.isAbsent("c")),
+            put -> put.condition(Condition.isPresent("c"))),
+        createModification(createIncrement("a"), increment -> increment.add("n", 0)),
+        createModification(createIncrement("a"), increment -> increment.idempotencyKey(key)),
+        createModification(
+            createIncrement("a").idempotencyKey(key),
+            increment -> increment.idempotencyKey(key, 1)),
+        createModification(createIncrement("a"), Increment::returnCells),
+        createModification(new Delete("t", key), delete -> delete.add("c")),
+        createModification(new Delete("t", key), delete -> delete.addRange(key, key)),
+        createModification(new Delete("t", key), delete -> delete.maxTimestamp(1)),
+        createModification(
+            new Delete("t", key).maxTimestamp(1), delete -> delete.exactTimestamp(1)),
+        createModification(row.get(), steps -> steps.add(new Delete("t", key))),
+        createModification(row.get(), steps -> ((Put) steps.getMutations().get(0)).timestamp(1)),
+        createModification(row.get(), RowMutations::useDeleteMarkers),
+        createModification(row.get(), RowMutations::keepFutureTimestamps));
+  }
+
+  private static <M extends Mutation> Arguments createModification(
+      M mutation, Consumer<M> modifier) {
+    return Arguments.of(mutation, modifier);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void copyOfAnUnknownWriteIsSentOnlyIfResolvedAsNotApplied(boolean isCopy, boolean isSaved) {
+    WriteException unknown = writeWithoutReply(isCopy ? listFailureTwice() : original, isSaved);
+    Mutation copy = unknown.getMutation();
+
+    assertThat(test.awaitFailure(client.write(copy))).isSameAs(unknown);
+    assertThat(test.await(client.resolve(unknown)))
+        .isEqualTo(isSaved ? WriteStatus.SAVED : WriteStatus.NOT_APPLIED);
+    var last = client.write(copy);
+    test.measureWait(last);
+
+    assertThat(last.isCompletedExceptionally()).isEqualTo(isSaved);
+    assertThat(test.getCounter("a")).isOne();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRepeatableWrites")
+  void copyOfAnUnknownWriteIsSentIfItIsSafeToRepeatOrHasAKey(Mutation mutation) {
+    Mutation copy = listFailureTwice(mutation);
+    Mutation secondCopy = writeWithoutReply(copy, /* isSaved= */ false).getMutation();
+    Mutation unknownCopy = writeWithoutReply(mutation, /* isSaved= */ false).getMutation();
+    test.getServer(0).refusal = WriteOutcome.DENIED;
+
+    assertThat(List.of(copy, secondCopy, unknownCopy))
+        .extracting(repeated -> test.awaitFailure(client.write(repeated)).getCode())
+        .containsOnly(ErrorCode.REFUSED);
+  }
+
+  private static List<Mutation> listRepeatableWrites() {
+    byte[] key = encode("a");
+    return List.of(
+        createPut("a", "v"),
+        createPut("a", "v").add("c", 7, key),
+        new Delete("t", key),
+        new Delete("t", key).maxTimestamp(7),
+        new Delete("t", key).add("c").exactTimestamp(7),
+        createIncrement("a").idempotencyKey(key));
   }
 
   @ParameterizedTest

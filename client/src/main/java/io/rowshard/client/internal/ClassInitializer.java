@@ -41,7 +41,9 @@ public final class ClassInitializer {
         Keys.class,
         ReadOptions.class);
     var unusedMap = GetMapResponse.newBuilder().putAgeNanosByTableId(1, 1).build().toByteArray();
-    var unusedWrite = MutationEncoder.encode(new Increment("t", new byte[1]).add("c", 1));
+    Increment increment = new Increment("t", new byte[1]).add("c", 1);
+    var unusedWrite = MutationEncoder.encode(increment);
+    long unusedFingerprint = MutationFingerprint.computeFingerprint(increment);
     int unusedDepth = TaskNesting.countNestedTasks();
     NettyRuntime.initializeNetworkClasses();
   }

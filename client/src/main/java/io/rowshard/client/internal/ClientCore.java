@@ -182,10 +182,11 @@ public final class ClientCore {
   public CompletableFuture<Void> flushWithoutReport(FailureOwner owner) {
     synchronized (operations) {
       long sequence = pipeline.getBuffer().getLastSequence();
+      long duplicateCount = owner.pendingDuplicates.getAddedCount();
       // Closing flushes too, and covers every write that was accepted.
       return closeRequest != null
           ? closed
-          : operations.submitFlush(() -> startFlush(owner, sequence), dispatcher);
+          : operations.submitFlush(() -> startFlush(owner, sequence, duplicateCount), dispatcher);
     }
   }
 
@@ -275,7 +276,7 @@ public final class ClientCore {
         pipeline.isOwnerOf(unknown),
         "resolve needs the client that made the %s",
         failure.getMutation());
-    return operations.submit(() -> startResolve(failure, unknown), dispatcher);
+    return operations.submit(() -> pipeline.resolve(unknown, failure.getMutation()), dispatcher);
   }
 
   public AsyncAdmin getAdmin() {
@@ -328,9 +329,7 @@ public final class ClientCore {
             Math.max(0, request.deadlineNanos() - context.getNowNanos()),
             () -> stop(request.timeout()));
     closeTimer = timer;
-    pipeline.flush(
-        pipeline.getBuffer().getLastSequence(),
-        null,
+    pipeline.flushForClose(
         () -> {
           if (!isStopped) {
             timer.cancel();
@@ -359,7 +358,7 @@ public final class ClientCore {
   public CompletableFuture<WriteResult> addWrite(
       FailureOwner owner, Mutation mutation, boolean mayExceedCapacity, long expiryNanos) {
     requireNonNull(mutation, "mutation");
-    Batch batch = owner.getOpenBatch();
+    Batch batch = failureLog.getOpenBatch(owner);
     if (owner.isClosed) {
       return deduplicator.refuseWrite(
           mutation, batch, ErrorCode.CLIENT_CLOSED, "the writer is closed");
@@ -376,22 +375,13 @@ public final class ClientCore {
     return deduplicator.submitWrite(write, batch, mutation, mayExceedCapacity);
   }
 
-  private CompletableFuture<WriteStatus> startResolve(
-      WriteException failure, UnknownWrite unknown) {
-    return pipeline
-        .resolve(unknown, failure.getMutation())
-        .thenApply(
-            status -> {
-              if (status == WriteStatus.NOT_APPLIED) {
-                Repetitions.getRepetitions(failure).isResolvedAsNotApplied = true;
-              }
-              return status;
-            });
-  }
-
-  private CompletableFuture<Void> startFlush(FailureOwner owner, long sequence) {
+  private CompletableFuture<Void> startFlush(
+      FailureOwner owner, long sequence, long duplicateCount) {
     CompletableFuture<Void> flushed = new CompletableFuture<>();
-    pipeline.flush(sequence, owner.pendingWrites, () -> flushed.complete(null));
+    pipeline.flush(
+        sequence,
+        owner.pendingWrites,
+        () -> owner.pendingDuplicates.addFlush(duplicateCount, () -> flushed.complete(null)));
     return flushed;
   }
 

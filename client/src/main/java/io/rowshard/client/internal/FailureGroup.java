@@ -30,10 +30,10 @@ final class FailureGroup {
   long listedBytes;
   long count;
 
-  /** Whether a flush of any owner has reported this group. */
+  /** Whether a flush of any owner has reported this group; see {@link #canBeTakenBy}. */
   boolean isReported;
 
-  /** Whether a blocking flush of any owner has thrown this group, or a caller has dismissed it. */
+  /** Whether such a flush has thrown this group, or its report was dismissed. */
   boolean isAcknowledged;
 
   /** The least {@link Flush#depth} at which a flush of the owner has reported this group. */
@@ -55,11 +55,16 @@ final class FailureGroup {
       return true;
     }
     if (batch.owner() != flush.batch.owner()) {
-      return !isReported && !flush.isInListener;
+      return !isReported && flush.listenerDepth == 0;
     }
     return batch.index() <= flush.batch.index()
         && flush.depth
             < (flush.kind == Flush.Kind.ASYNCHRONOUS ? reportedDepth : acknowledgedDepth);
+  }
+
+  /** Returns false if {@code flush} is in a listener call, and the writes were made outside it. */
+  boolean canBeTakenBy(Flush flush) {
+    return flush.listenerDepth <= batch.listenerDepth();
   }
 
   /** Returns whether no flush can report this group again. */
@@ -77,10 +82,16 @@ final class FailureGroup {
         && owner.pendingFlushes.iterator().next().batch.index() <= batch.index()) {
       recipient = batch;
     } else if (owner.canReceiveReport()) {
-      recipient = batch.equals(owner.openBatch) ? batch : owner;
+      recipient = batch.index() == owner.openBatch.index() ? batch : owner;
     }
     return List.of(
-        recipient, isReported, isAcknowledged, reportedDepth, acknowledgedDepth, needsDismissal);
+        recipient,
+        batch.listenerDepth(),
+        isReported,
+        isAcknowledged,
+        reportedDepth,
+        acknowledgedDepth,
+        needsDismissal);
   }
 
   /** Returns a new group with the state of this one, and the unlisted failures of both. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +54,17 @@ public final class FailureLog {
   private static final Logger LOG = LoggerFactory.getLogger(FailureLog.class);
   private static final Consumer<Throwable> LISTENER_ERROR_LOGGER = FailureLog::logListenerError;
 
+  /** Identifies the client without retaining it, and is the lock of its repetitions. */
+  final Object clientId = new Object();
+
   private final MetricCounters counters;
   private final CallbackDispatcher dispatcher;
   private final @Nullable Consumer<WriteException> listener;
-  private final Consumer<Integer> listenerDepthChange = this::addListenerDepth;
+  private final Consumer<WriteException> listenerCall = this::callListener;
+
+  /** Saves each write the lookup of its thread's state while no listener runs. */
+  private final AtomicInteger runningListenerCount = new AtomicInteger();
+
   private final StoreRegistry registry = new StoreRegistry();
   private final FailureStore threadStore;
 
@@ -99,6 +107,13 @@ public final class FailureLog {
         () -> !reference.refersTo(null));
   }
 
+  /** Returns the batch of a write that the calling thread makes now for {@code owner}. */
+  Batch getOpenBatch(FailureOwner owner) {
+    Batch batch = owner.getOpenBatch();
+    int listenerDepth = runningListenerCount.get() == 0 ? 0 : getThreadState().listenerDepth;
+    return listenerDepth == 0 ? batch : new Batch(owner, batch.index(), listenerDepth);
+  }
+
   /**
    * Counts {@code failure} and queues its listener call. Must be called on the loop, before {@link
    * #retainFailure}. If this throws, it had no effect.
@@ -133,7 +148,7 @@ public final class FailureLog {
 
   /** Like {@link #whenListenerNotified()}, for the caller of {@code flush}. */
   CompletableFuture<Void> whenListenerNotified(Flush flush) {
-    return flush.isInListener ? NONE_PENDING : allNotified;
+    return flush.listenerDepth > 0 ? NONE_PENDING : allNotified;
   }
 
   /** Ends the open batch of {@code owner}, and returns the flush that reports it. */
@@ -141,7 +156,7 @@ public final class FailureLog {
     int listenerDepth = getThreadState().listenerDepth;
     // A thread is shared with nested tasks, and a writer possibly with the listener.
     int depth = owner.store == threadStore ? TaskNesting.countNestedTasks() : listenerDepth;
-    return owner.store.startFlush(owner, kind, depth, listenerDepth > 0);
+    return owner.store.startFlush(owner, kind, depth, listenerDepth);
   }
 
   /**
@@ -184,10 +199,6 @@ public final class FailureLog {
     return requireNonNull(threadState.get().get());
   }
 
-  private void addListenerDepth(int delta) {
-    getThreadState().listenerDepth += delta;
-  }
-
   private synchronized ThreadState registerThread() {
     return statesByThread.computeIfAbsent(Thread.currentThread(), thread -> new ThreadState());
   }
@@ -198,16 +209,27 @@ public final class FailureLog {
   }
 
   private void notifyListener(WriteException failure) {
-    if (listener == null) {
-      return;
+    if (listener != null) {
+      AllocationRetrier.runWithRetries(listenerCall, failure);
     }
-    AllocationRetrier.runWithRetries(listenerDepthChange, 1);
+  }
+
+  /** Throws an {@link OutOfMemoryError} only before it has called the listener. */
+  private void callListener(WriteException failure) {
+    ThreadState state = getThreadState();
+    runningListenerCount.incrementAndGet();
+    state.listenerDepth++;
     try {
-      listener.accept(failure);
+      requireNonNull(listener).accept(failure);
     } catch (RuntimeException | Error e) {
+      if (e instanceof StackOverflowError && state.listenerDepth > 1) {
+        throw e; // The outermost call logs it, because a class could fail to initialize here.
+      }
       AllocationRetrier.runWithRetries(LISTENER_ERROR_LOGGER, e);
+    } finally {
+      state.listenerDepth--;
+      runningListenerCount.decrementAndGet();
     }
-    AllocationRetrier.runWithRetries(listenerDepthChange, -1);
   }
 
   private static void logListenerError(Throwable error) {

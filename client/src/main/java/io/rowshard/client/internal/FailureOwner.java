@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  * RowWriter}, or the calls of one thread on the client itself.
  */
 public final class FailureOwner {
-  /** The writes of one owner between two of its flush calls. */
-  public record Batch(FailureOwner owner, long index) {}
+  /**
+   * The writes of one owner between two of its flush calls.
+   *
+   * @param listenerDepth the number of listener calls on the stack of the writes
+   */
+  public record Batch(FailureOwner owner, long index, int listenerDepth) {}
 
   /** The pending writes of a {@code RowWriter}. Null for a thread, whose flushes wait for all. */
   public final @Nullable WriterQueue pendingWrites;
 
+  final PendingDuplicates pendingDuplicates = new PendingDuplicates();
   final FailureStore store;
 
   /** Whether the owner can still call flush. */
@@ -26,7 +31,7 @@ public final class FailureOwner {
   final Set<Flush> pendingFlushes = new LinkedHashSet<>();
 
   /** Written under the lock of {@link #store}. */
-  volatile Batch openBatch = new Batch(this, 0);
+  volatile Batch openBatch = new Batch(this, 0, /* listenerDepth= */ 0);
 
   volatile boolean isClosed;
 
@@ -36,7 +41,7 @@ public final class FailureOwner {
     this.isAlive = isAlive;
   }
 
-  /** Returns the batch of a write that is made now. */
+  /** Returns the batch of a write that is made now, outside the failure listener. */
   public Batch getOpenBatch() {
     return openBatch;
   }

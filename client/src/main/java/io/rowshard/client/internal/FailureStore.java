@@ -21,7 +21,7 @@ final class FailureStore {
   static final long MAX_LISTED_BYTES = 64 << 20;
 
   /** A store, its owner, their collections and one group. */
-  private static final long STORE_OVERHEAD_BYTES = 768;
+  private static final long STORE_OVERHEAD_BYTES = 896;
 
   private static final int MIN_MERGE_GROUP_COUNT = 1_024;
 
@@ -106,10 +106,9 @@ final class FailureStore {
   }
 
   /** Ends the open batch of {@code owner}, and returns its flush. */
-  synchronized Flush startFlush(
-      FailureOwner owner, Flush.Kind kind, int depth, boolean isInListener) {
-    Flush flush = new Flush(owner.openBatch, kind, depth, isInListener);
-    Batch nextBatch = new Batch(owner, flush.batch.index() + 1);
+  synchronized Flush startFlush(FailureOwner owner, Flush.Kind kind, int depth, int listenerDepth) {
+    Flush flush = new Flush(owner.openBatch, kind, depth, listenerDepth);
+    Batch nextBatch = new Batch(owner, flush.batch.index() + 1, /* listenerDepth= */ 0);
     owner.pendingFlushes.add(flush);
     owner.openBatch = nextBatch;
     return flush;
@@ -138,7 +137,7 @@ final class FailureStore {
       if (flush.isAbandoned) {
         continue;
       }
-      group.isReported = true;
+      group.isReported |= group.canBeTakenBy(flush);
       // The listener has received the unlisted failures.
       group.needsDismissal |= !hasListener && group.listed.size() < group.count;
       if (group.batch.owner() == flush.batch.owner()) {
@@ -167,8 +166,8 @@ final class FailureStore {
     for (int i = 0; i < flush.groups.size(); i++) {
       FailureGroup group = flush.groups.get(i);
       group.needsDismissal &= !isDismissal;
-      group.isReported = true;
-      group.isAcknowledged = true;
+      group.isReported |= group.canBeTakenBy(flush);
+      group.isAcknowledged |= group.canBeTakenBy(flush);
       if (group.batch.owner() == flush.batch.owner()) {
         group.reportedDepth = Math.min(group.reportedDepth, flush.depth);
         group.acknowledgedDepth = Math.min(group.acknowledgedDepth, flush.depth);

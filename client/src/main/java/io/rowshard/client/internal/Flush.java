@@ -24,8 +24,8 @@ public final class Flush {
    */
   final int depth;
 
-  /** Whether a failure listener made the call, and so cannot wait for the listener. */
-  final boolean isInListener;
+  /** The number of listener calls on the stack. A listener cannot wait for the listener. */
+  final int listenerDepth;
 
   // Guarded by the store.
   boolean isAbandoned;
@@ -33,11 +33,11 @@ public final class Flush {
 
   private volatile @Nullable FlushException report;
 
-  Flush(Batch batch, Kind kind, int depth, boolean isInListener) {
+  Flush(Batch batch, Kind kind, int depth, int listenerDepth) {
     this.batch = batch;
     this.kind = kind;
     this.depth = depth;
-    this.isInListener = isInListener;
+    this.listenerDepth = listenerDepth;
   }
 
   /** Returns the report, or null if no write failed. The writes must have their outcomes. */

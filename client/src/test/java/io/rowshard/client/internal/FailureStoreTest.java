@@ -71,7 +71,7 @@ final class FailureStoreTest {
   }
 
   private Flush startFlush(FailureOwner owner, Flush.Kind kind) {
-    return store.startFlush(owner, kind, /* depth= */ 0, /* isInListener= */ false);
+    return store.startFlush(owner, kind, /* depth= */ 0, /* listenerDepth= */ 0);
   }
 
   private void finishFlush(Flush flush, Random random) {

@@ -131,7 +131,7 @@ final class AcknowledgementSender {
   /** Acknowledges all outcomes of an idle client. Returns when to call again at the latest. */
   long acknowledgeIfIdle(long nowNanos) {
     idleStartNanos =
-        hasUnacknowledgedOutcomes && tracker.getOldest() == null
+        hasUnacknowledgedOutcomes && !tracker.hasPendingMutation()
             ? Math.min(idleStartNanos, nowNanos + IDLE_NANOS)
             : Long.MAX_VALUE;
     if (nowNanos >= idleStartNanos) {

@@ -6,7 +6,7 @@ import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.Completion;
 import io.rowshard.client.internal.FailureOwner.Batch;
-import io.rowshard.client.internal.WriteDeduplicator.Repetition;
+import io.rowshard.client.internal.Repetition;
 import io.rowshard.client.internal.read.RowDecoder;
 import io.rowshard.client.internal.routing.TableRoutes;
 import io.rowshard.protocol.client.MutationType;
@@ -125,10 +125,6 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Returns null unless a {@code RowWriter} made this write and it is pending. */
   @Nullable WriterQueue getWriterQueue() {
     return batch == null ? null : batch.owner().pendingWrites;
-  }
-
-  public boolean isReadModifyWrite() {
-    return type.isReadModifyWrite();
   }
 
   Object getMutationIdentity() {

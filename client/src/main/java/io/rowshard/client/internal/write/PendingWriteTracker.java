@@ -10,6 +10,7 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.FailureLog;
+import io.rowshard.client.internal.Repetition;
 import io.rowshard.client.internal.Repetitions;
 import io.rowshard.client.internal.routing.ClusterClock;
 import io.rowshard.protocol.Limits;
@@ -49,6 +50,9 @@ final class PendingWriteTracker {
   /** The flushes that wait for all writes. */
   private ArrayDeque<FlushWait> flushes = new ArrayDeque<>(1);
 
+  /** The flushes that also wait for resolves. */
+  private ArrayDeque<FlushWait> closeFlushes = new ArrayDeque<>(1);
+
   /** In order of expiry. */
   @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
   private final Queue<UnknownWrite> unknownWrites = new LinkedList<>();
@@ -62,6 +66,9 @@ final class PendingWriteTracker {
   // The pending writes in sequence order, in which their delivery timeouts also end.
   private @Nullable PendingWrite oldest;
   private @Nullable PendingWrite newest;
+
+  /** The oldest of them that is not a resolve. */
+  private @Nullable PendingWrite oldestMutation;
 
   private long releasedBytes;
   private boolean hasUnansweredAttempt;
@@ -81,6 +88,10 @@ final class PendingWriteTracker {
     return oldest;
   }
 
+  boolean hasPendingMutation() {
+    return oldestMutation != null;
+  }
+
   @Nullable PendingWrite getNewest() {
     return newest;
   }
@@ -94,6 +105,7 @@ final class PendingWriteTracker {
   void recover() {
     newFlushes = new ArrayDeque<>(1);
     flushes = new ArrayDeque<>(1);
+    closeFlushes = new ArrayDeque<>(1);
     writesByCallerExpiry.clear();
     for (PendingWrite write = oldest, next; write != null; write = next) {
       next = write.next;
@@ -139,6 +151,9 @@ final class PendingWriteTracker {
       newest.next = write;
     }
     newest = write;
+    if (oldestMutation == null && write.resolveTarget == null) {
+      oldestMutation = write;
+    }
     WriterQueue writerQueue = write.getWriterQueue();
     if (writerQueue != null) {
       writerQueue.addWrite(write);
@@ -214,17 +229,22 @@ final class PendingWriteTracker {
     newFlushes.add(new FlushWait(sequence, writer, listener));
   }
 
-  /** The buffer must have been drained since the last {@link #addFlush}. */
+  void addCloseFlush(long sequence, Runnable listener) {
+    closeFlushes.add(new FlushWait(sequence, /* writer= */ null, listener));
+  }
+
+  /** The buffer must have been drained since the last flush was added. */
   void finishFlushes() {
     for (FlushWait flush; (flush = newFlushes.poll()) != null; ) {
       WriterQueue writer = flush.writer();
-      if (writer == null || (oldest != null && oldest.sequence <= writer.getDuplicatedSequence())) {
+      if (writer == null) {
         flushes.add(flush);
       } else {
         writer.addFlush(flush);
       }
     }
-    finishFlushes(flushes, oldest);
+    finishFlushes(flushes, oldestMutation);
+    finishFlushes(closeFlushes, oldest);
   }
 
   /** Finishes the flushes that precede {@code oldest}, the first write that they could wait for. */
@@ -256,9 +276,9 @@ final class PendingWriteTracker {
       String reason,
       @Nullable UnknownWrite unknown) {
     WriteException failure =
-        Repetitions.trackRepetitions(
-            new WriteException(
-                status, code, write.getMutation(), write.getMutationIdentity(), reason, unknown));
+        new WriteException(
+            status, code, write.getMutation(), write.getMutationIdentity(), reason, unknown);
+    Repetitions.trackRepetitions(failure, write.repetition, failureLog);
     write.setOutcome(null, failure);
     if (unknown != null) {
       requireNonNull(write.queue).addUnknownWrite(unknown);
@@ -268,8 +288,9 @@ final class PendingWriteTracker {
 
   /** Idempotent. The write stays in the tracker until nothing that can throw remains. */
   private void publishOutcome(PendingWrite write) {
-    if (write.repetition != null) {
-      write.repetition.publishOutcome(dispatcher);
+    Repetition repetition = write.repetition;
+    if (repetition != null) {
+      repetition.recordOutcome(write);
     }
     if (write.getDecidedFailure() instanceof WriteException failure && !write.isFailureRetained) {
       if (!write.isFailureAnnounced) {
@@ -280,6 +301,9 @@ final class PendingWriteTracker {
       write.isFailureRetained = true;
     }
     dispatcher.dispatch(write);
+    if (repetition != null) {
+      repetition.finishDuplicates(dispatcher);
+    }
     remove(write);
   }
 
@@ -309,6 +333,11 @@ final class PendingWriteTracker {
     RangeQueue queue = write.queue;
     if (queue != null) {
       queue.remove(write);
+    }
+    if (write == oldestMutation) {
+      do {
+        oldestMutation = oldestMutation.next;
+      } while (oldestMutation != null && oldestMutation.resolveTarget != null);
     }
     if (write.previous == null) {
       oldest = write.next;

@@ -30,7 +30,7 @@ public final class UnknownWrite {
    */
   public @Nullable RangeQueue queue;
 
-  WriteStatus status = WriteStatus.UNKNOWN;
+  volatile WriteStatus status = WriteStatus.UNKNOWN;
 
   /** The resolve in progress. A second one could acknowledge the outcome that the first reads. */
   @Nullable CompletableFuture<WriteStatus> resolution;
@@ -44,5 +44,10 @@ public final class UnknownWrite {
     this.deadlineMillis = write.deadlineMillis;
     this.expiryNanos = expiryNanos;
     this.firstEpoch = requireNonNull(write.firstEpoch);
+  }
+
+  /** Returns {@code UNKNOWN} until the final status is decided. Thread-safe. */
+  public WriteStatus getStatus() {
+    return status;
   }
 }

@@ -111,6 +111,16 @@ public final class WritePipeline {
     requestStep();
   }
 
+  /**
+   * Like {@link #flush}, for all writes of the closed buffer. It also waits for the resolves, whose
+   * answers no later call could get.
+   */
+  public void flushForClose(Runnable listener) {
+    tracker.addCloseFlush(buffer.getLastSequence(), listener);
+    sender.endLingerThrough(buffer.getLastSequence());
+    requestStep();
+  }
+
   public CompletableFuture<WriteStatus> resolve(UnknownWrite unknown, Mutation mutation) {
     if (unknown.resolution != null) {
       return unknown.resolution;

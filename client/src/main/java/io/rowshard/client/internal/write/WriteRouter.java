@@ -7,8 +7,10 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.RetrySchedule;
 import io.rowshard.client.internal.routing.Cluster;
+import io.rowshard.client.internal.routing.LocationCache;
 import io.rowshard.client.internal.routing.Locator;
 import io.rowshard.client.internal.routing.TableRoutes;
+import io.rowshard.protocol.proto.TableInfo;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -35,7 +37,10 @@ final class WriteRouter {
      */
     final ArrayDeque<RangeQueue> droppedRanges = new ArrayDeque<>();
 
-    /** What a restart found routed to a table of this name, by table ID. These never send. */
+    /**
+     * What was routed to a table of this name before a restart or a denial of its routes, by table
+     * ID. These never send.
+     */
     final Map<Integer, RangeQueue> restoredQueues = new LinkedHashMap<>();
 
     final long startNanos;
@@ -62,6 +67,7 @@ final class WriteRouter {
 
   private final ClientContext context;
   private final Locator locator;
+  private final LocationCache cache;
   private final PendingWriteTracker tracker;
   private final StallPolicy stalls;
   private final WriteSender sender;
@@ -70,6 +76,12 @@ final class WriteRouter {
 
   private final LongSet changedRangeIds = new LongLinkedOpenHashSet();
   private final Map<String, Lookup> lookupsByTable = new LinkedHashMap<>();
+
+  /**
+   * The unknown writes of the tables that exist but have no routes, as while the client has no
+   * grant. These queues never send, and keep the writes resolvable until the routes return.
+   */
+  private final Map<Integer, RangeQueue> unroutedQueuesByTableId = new LinkedHashMap<>();
 
   WriteRouter(
       ClientContext context,
@@ -84,7 +96,8 @@ final class WriteRouter {
     this.sender = sender;
     this.stepRequester = stepRequester;
     locator = cluster.locator();
-    cluster.cache().addRangeListener(this::handleRangeChange);
+    cache = cluster.cache();
+    cache.addRangeListener(this::handleRangeChange);
   }
 
   /**
@@ -106,6 +119,9 @@ final class WriteRouter {
    * Routes again the writes of the ranges that have changed and of the lookups that have finished.
    */
   void applyMapChanges() {
+    if (!unroutedQueuesByTableId.isEmpty()) {
+      List.copyOf(unroutedQueuesByTableId.values()).forEach(this::updateUnroutedQueue);
+    }
     if (!changedRangeIds.isEmpty()) {
       moveChangedRanges();
     }
@@ -133,8 +149,34 @@ final class WriteRouter {
   private RangeQueue getRestoredQueue(String table, int tableId) {
     return getLookup(table)
         .restoredQueues
-        .computeIfAbsent(
-            tableId, id -> new RangeQueue(table, id, 0, 0, sender.getServer(0), unused -> {}));
+        .computeIfAbsent(tableId, id -> createQueueWithoutRange(table, id));
+  }
+
+  /** Returns null if the table has been dropped. */
+  private @Nullable RangeQueue findUnroutedQueue(String table, int tableId) {
+    return containsTable(table, tableId)
+        ? unroutedQueuesByTableId.computeIfAbsent(tableId, id -> createQueueWithoutRange(table, id))
+        : null;
+  }
+
+  private RangeQueue createQueueWithoutRange(String table, int tableId) {
+    return new RangeQueue(table, tableId, 0, 0, sender.getServer(0), unused -> {});
+  }
+
+  private boolean containsTable(String table, int tableId) {
+    TableInfo info = cache.getTable(table);
+    return info != null && info.getTableId() == tableId;
+  }
+
+  /** Must precede the routing of any write, whose request would acknowledge unlisted outcomes. */
+  private void updateUnroutedQueue(RangeQueue queue) {
+    TableRoutes routes = locator.getRoutes(queue.table);
+    if (routes != null || !containsTable(queue.table, queue.tableId)) {
+      moveUnknownWrites(queue, routes);
+    }
+    if (queue.getUnknownWrites().isEmpty()) {
+      unroutedQueuesByTableId.remove(queue.tableId);
+    }
   }
 
   private void handleRangeChange(long rangeId) {
@@ -168,7 +210,14 @@ final class WriteRouter {
           if (!wasReplacedBy(routes, range.tableId, head.enqueueNanos)) {
             lookup.droppedRanges.add(range);
           }
-          range.drainTo(lookup.writes);
+          if (containsTable(range.table, range.tableId)) {
+            // A write that times out without a queue could not be resolved.
+            List<PendingWrite> writes = new ArrayList<>();
+            range.drainTo(writes);
+            writes.forEach(getRestoredQueue(range.table, range.tableId)::add);
+          } else {
+            range.drainTo(lookup.writes);
+          }
         }
         continue;
       }
@@ -190,7 +239,7 @@ final class WriteRouter {
       RangeQueue target =
           routes != null && routes.tableId == source.tableId
               ? getQueue(source.table, routes, routes.findRange(unknown.key))
-              : null;
+              : findUnroutedQueue(source.table, source.tableId);
       if (wasReplacedBy(routes, source.tableId, unknown.enqueueNanos)) {
         unknown.status = WriteStatus.NOT_APPLIED;
       }
@@ -270,6 +319,10 @@ final class WriteRouter {
       if (failure != null && code == ErrorCode.INCOMPATIBLE_CLUSTER) {
         tracker.fail(write, code, String.valueOf(failure.getMessage()));
       } else if (!isSameTable && (mayBeInDroppedTable || write.resolveTarget != null)) {
+        RangeQueue unrouted = findUnroutedQueue(table, write.tableId);
+        if (unrouted != null) {
+          unrouted.add(write); // The failure stays in this queue if it can be resolved.
+        }
         tracker.fail(
             write,
             ErrorCode.TABLE_NOT_FOUND,

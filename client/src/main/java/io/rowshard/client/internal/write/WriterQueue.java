@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pending writes of one {@code RowWriter}, in sequence order, so that its flushes wait for no
- * other writer's stalled range. Confined to the loop, unless a member says otherwise.
+ * other writer's stalled range. Confined to the loop.
  */
 public final class WriterQueue {
   @SuppressWarnings("JdkObsolete") // An ArrayDeque that fails to grow loses all its elements.
@@ -14,18 +14,6 @@ public final class WriterQueue {
 
   private @Nullable PendingWrite oldest;
   private @Nullable PendingWrite newest;
-
-  /** The highest sequence of a write that a write of this writer duplicates. */
-  private volatile long duplicatedSequence;
-
-  /** Makes later flushes wait for {@code write}, of any owner. Callers must hold one lock. */
-  public void addDuplicatedWrite(PendingWrite write) {
-    duplicatedSequence = Math.max(duplicatedSequence, write.sequence);
-  }
-
-  long getDuplicatedSequence() {
-    return duplicatedSequence;
-  }
 
   /** Allocates nothing. */
   void addWrite(PendingWrite write) {
