@@ -1,7 +1,9 @@
 """A TCP proxy that loses responses, or delays requests beyond their connection's end."""
 
+import math
 import socket
 import threading
+import time
 from contextlib import suppress
 from typing import Self
 
@@ -9,12 +11,18 @@ from typing import Self
 class FaultProxy:
     """Forwards a local port to `target_port`, which a test may change for later connections."""
 
-    def __init__(self, target_port: int, response_limit_bytes: int | None = None) -> None:
+    def __init__(
+        self,
+        target_port: int,
+        response_limit_bytes: int | None = None,
+        response_bytes_per_second: float = math.inf,
+    ) -> None:
         """Drops the responses beyond `response_limit_bytes` of a connection, and closes it."""
         self.target_port = target_port
         self.dropped_count = 0
         self.held_requests = b""
         self._response_limit_bytes = response_limit_bytes
+        self._response_bytes_per_second = response_bytes_per_second
         self._connections: list[tuple[socket.socket, socket.socket]] = []
         self._held_target: socket.socket | None = None
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -72,6 +80,8 @@ class FaultProxy:
                     self.dropped_count += 1
                     break
                 caller.sendall(data)
+                if delay := len(data) / self._response_bytes_per_second:
+                    time.sleep(delay)
         _close_socket(caller)
 
 

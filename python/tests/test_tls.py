@@ -5,6 +5,7 @@ import socket
 import ssl
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from processes import (
@@ -91,6 +92,23 @@ def test_monitor_may_not_use_a_table(cluster: Cluster, gateway: Gateway, table: 
         writer = monitor.create_writer()
         writer.delete(table, "row")
         assert_denied(writer, "has role MONITOR")
+
+
+def test_client_reloads_its_files_after_a_refusal(
+    cluster: Cluster, gateway: Gateway, table: str, tmp_path: Path
+) -> None:
+    directory = cluster.directory / "tls"
+    shutil.copytree(directory / "metrics", tmp_path, dirs_exist_ok=True)
+    with rowshard.Client(gateway.address, tls_directory=tmp_path) as client:
+        writer = client.create_writer()
+        shutil.copy(directory / "admin/tls.crt", tmp_path)
+        with pytest.raises(rowshard.RowshardError, match="has role MONITOR"):
+            client.get(table, "row")
+
+        shutil.copy(directory / "admin/tls.key", tmp_path)
+        writer.put(table, "row", {"city": "Bern"})
+        writer.flush()
+        assert client.get(table, "row") is not None
 
 
 def test_caller_without_a_certificate_is_refused(cluster: Cluster, gateway: Gateway) -> None:

@@ -22,6 +22,17 @@ final class Blocking {
     }
   }
 
+  /** Like {@link #await}, but an interrupt also ends the read, which no one else waits for. */
+  static <T> T awaitRead(CompletableFuture<T> read) {
+    try {
+      return await(read);
+    } finally {
+      if (!read.isDone()) {
+        read.cancel(false);
+      }
+    }
+  }
+
   /** Like {@link #await}, but an interrupt only sets the thread's interrupt status. */
   static void awaitUninterruptibly(CompletableFuture<?> future) {
     try {

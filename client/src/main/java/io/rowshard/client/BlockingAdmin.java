@@ -124,7 +124,7 @@ final class BlockingAdmin implements Admin {
 
   @Override
   public List<RangeLocation> listRanges(String table) {
-    return Blocking.await(admin.listRanges(table));
+    return Blocking.awaitRead(admin.listRanges(table));
   }
 
   @Override

@@ -41,7 +41,7 @@ public final class ChangeReader implements AutoCloseable {
    */
   public ChangeBatch pollChanges(Duration timeout) {
     checkState(!isClosed, "the reader is closed");
-    FetchedBatch fetched = Blocking.await(reader.pollChanges(cursor, timeout));
+    FetchedBatch fetched = Blocking.awaitRead(reader.pollChanges(cursor, timeout));
     ChangeBatch batch = new ChangeBatch(fetched);
     cursor = fetched.cursor();
     return batch;
@@ -49,6 +49,9 @@ public final class ChangeReader implements AutoCloseable {
 
   @Override
   public void close() {
-    isClosed = true;
+    if (!isClosed) {
+      isClosed = true;
+      reader.close();
+    }
   }
 }

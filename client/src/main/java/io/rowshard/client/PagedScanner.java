@@ -12,8 +12,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** A scanner that fetches the next page while its user reads the current one. */
-final class PagedScanner implements RowScanner {
+/**
+ * A scanner that fetches the next page while its user reads the current one. It is public for the
+ * gateway, not for applications.
+ */
+public final class PagedScanner implements RowScanner {
   /** From this page size on, the server builds the next page while it sends the current one. */
   private static final int LONG_SCAN_PAGE_BYTES = 4 << 20;
 
@@ -30,6 +33,10 @@ final class PagedScanner implements RowScanner {
   private byte @Nullable [] pageKey;
 
   private @Nullable CompletableFuture<RowPage> nextPage;
+
+  /** The read from which {@link #nextPage} is derived. */
+  private @Nullable CompletableFuture<RowPage> pageRead;
+
   private Iterator<Row> rows = Collections.emptyIterator();
   private boolean isIterated;
 
@@ -57,11 +64,8 @@ final class PagedScanner implements RowScanner {
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
-        while (!rows.hasNext() && pageKey != null) {
-          RowPage page = awaitPage(pageKey);
+        for (RowPage page; !rows.hasNext() && (page = readPage()) != null; ) {
           rows = page.rows().iterator();
-          remainingRowCount -= page.rows().size();
-          prefetchPage(page.nextStartKey());
         }
         return rows.hasNext();
       }
@@ -76,8 +80,23 @@ final class PagedScanner implements RowScanner {
     };
   }
 
+  /** Returns the next page, which may have no rows, or null at the end. */
+  public @Nullable RowPage readPage() {
+    if (pageKey == null) {
+      return null;
+    }
+    RowPage page = awaitPage(pageKey);
+    remainingRowCount -= page.rows().size();
+    prefetchPage(page.nextStartKey());
+    return page;
+  }
+
   @Override
   public void close() {
+    if (pageRead != null && !pageRead.isDone()) {
+      pageRead.cancel(false);
+    }
+    pageRead = null;
     pageKey = null;
     nextPage = null;
     rows = Collections.emptyIterator();
@@ -85,6 +104,7 @@ final class PagedScanner implements RowScanner {
 
   private void prefetchPage(byte @Nullable [] nextKey) {
     nextPage = null;
+    pageRead = null;
     pageKey = remainingRowCount > 0 ? nextKey : null;
     if (pageKey != null) {
       nextPage = requestPage(pageKey, core.getNowNanos());
@@ -118,17 +138,18 @@ final class PagedScanner implements RowScanner {
   private CompletableFuture<RowPage> requestPage(byte[] key, long timeoutStartNanos) {
     int pageBytes = pageSizer.getPageBytes();
     long startNanos = core.getNowNanos();
-    return core.scanPageOnLoop(
+    pageRead =
+        core.scanPageOnLoop(
             table,
             options.isReversed() ? startKey : key,
             options.isReversed() ? key : endKey,
             options.withRowLimit(remainingRowCount),
             pageBytes,
             pageBytes < LONG_SCAN_PAGE_BYTES ? 0 : scanId,
-            timeoutStartNanos)
-        .whenComplete(
-            (page, failure) ->
-                pageSizer.recordPage(getSizeBytes(page), core.getNowNanos() - startNanos));
+            timeoutStartNanos);
+    return pageRead.whenComplete(
+        (page, failure) ->
+            pageSizer.recordPage(getSizeBytes(page), core.getNowNanos() - startNanos));
   }
 
   private static int getSizeBytes(@Nullable RowPage page) {

@@ -195,7 +195,7 @@ public final class RowshardClient implements AutoCloseable {
 
   /** Reads the selected cells of a row. The result is empty if it has none. */
   public Optional<Row> get(String table, byte[] rowKey, ReadOptions options) {
-    return Blocking.await(core.getOnLoop(table, rowKey, options));
+    return Blocking.awaitRead(core.getOnLoop(table, rowKey, options));
   }
 
   /** Like {@link #get}, without waiting. */
@@ -279,7 +279,7 @@ public final class RowshardClient implements AutoCloseable {
    * stream}. Reading needs the table's read grant.
    */
   public ChangeCursor createChangeCursor(String table, StartPosition start) {
-    return new ChangeCursor(Blocking.await(core.getStreams().createCursor(table, start)));
+    return new ChangeCursor(Blocking.awaitRead(core.getStreams().createCursor(table, start)));
   }
 
   /**
@@ -300,7 +300,8 @@ public final class RowshardClient implements AutoCloseable {
    * each part. There are fewer than {@code consumerCount} parts if it covers fewer ranges.
    */
   public List<ChangeCursor> splitChangeCursor(ChangeCursor cursor, int consumerCount) {
-    return Blocking.await(core.getStreams().splitCursor(cursor.getRecord(), consumerCount)).stream()
+    return Blocking.awaitRead(core.getStreams().splitCursor(cursor.getRecord(), consumerCount))
+        .stream()
         .map(ChangeCursor::new)
         .toList();
   }

@@ -3,7 +3,6 @@ package io.rowshard.gateway;
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.rowshard.client.CellChange;
 import io.rowshard.client.ChangeBatch;
@@ -32,7 +31,7 @@ final class ChangeStreams {
 
   private ChangeStreams() {}
 
-  static Iterator<CreateChangeCursorResponse> createCursor(
+  static Responses<CreateChangeCursorResponse> createCursor(
       RowshardClient client, CreateChangeCursorRequest request) {
     Reads.checkRequest(request);
     StartPosition start =
@@ -45,11 +44,11 @@ final class ChangeStreams {
                   "start=" + request.getStartValue() + " must be LATEST, EARLIEST or FULL_COPY");
         };
     ChangeCursor cursor = client.createChangeCursor(request.getTable(), start);
-    return Iterators.singletonIterator(
+    return Responses.of(
         CreateChangeCursorResponse.newBuilder().setCursor(encodeCursor(cursor)).build());
   }
 
-  static Iterator<RepartitionChangeCursorsResponse> repartitionCursors(
+  static Responses<RepartitionChangeCursorsResponse> repartitionCursors(
       RowshardClient client, RepartitionChangeCursorsRequest request) {
     Mutations.checkFieldsKnown(request);
     ChangeCursor merged =
@@ -59,46 +58,48 @@ final class ChangeStreams {
     for (ChangeCursor part : client.splitChangeCursor(merged, request.getConsumerCount())) {
       response.addCursors(encodeCursor(part));
     }
-    return Iterators.singletonIterator(response.build());
+    return Responses.of(response.build());
   }
 
-  /** Returns an endless iterator. An abandoned reader needs no cleanup. */
-  static Iterator<ReadChangesResponse> readChanges(
+  /** The responses have no end. */
+  static Responses<ReadChangesResponse> readChanges(
       RowshardClient client, ReadChangesRequest request) {
     Mutations.checkFieldsKnown(request);
     ChangeReader reader =
         client.openChangeReader(
             decodeCursor(request.getCursor()),
             request.getResync() ? ExpiryPolicy.RESYNC : ExpiryPolicy.FAIL);
-    return new AbstractIterator<>() {
-      private @Nullable ChangeBatch batch;
-      private Iterator<io.rowshard.client.Change> changes = Collections.emptyIterator();
+    var responses =
+        new AbstractIterator<ReadChangesResponse>() {
+          private @Nullable ChangeBatch batch;
+          private Iterator<io.rowshard.client.Change> changes = Collections.emptyIterator();
 
-      @Override
-      protected ReadChangesResponse computeNext() {
-        ChangeBatch current = batch;
-        if (current == null) {
-          current = reader.pollChanges(POLL_TIMEOUT);
-          changes = current.getChanges().iterator();
-        }
-        ReadChangesResponse.Builder response = ReadChangesResponse.newBuilder();
-        long sizeBytes = 0;
-        while (sizeBytes < Reads.TARGET_RESPONSE_BYTES && changes.hasNext()) {
-          Change change = convertChange(changes.next());
-          response.addChanges(change);
-          sizeBytes += change.getSerializedSize();
-        }
-        batch = changes.hasNext() ? current : null;
-        if (batch == null) {
-          response.setBatchEnd(
-              BatchEnd.newBuilder()
-                  .setCursor(encodeCursor(current.getCursor()))
-                  .setWatermarkMillis(current.getWatermarkMillis())
-                  .setDelayReason(current.getDelayReason().orElse("")));
-        }
-        return response.build();
-      }
-    };
+          @Override
+          protected ReadChangesResponse computeNext() {
+            ChangeBatch current = batch;
+            if (current == null) {
+              current = reader.pollChanges(POLL_TIMEOUT);
+              changes = current.getChanges().iterator();
+            }
+            ReadChangesResponse.Builder response = ReadChangesResponse.newBuilder();
+            long sizeBytes = 0;
+            while (sizeBytes < Reads.TARGET_RESPONSE_BYTES && changes.hasNext()) {
+              Change change = convertChange(changes.next());
+              response.addChanges(change);
+              sizeBytes += change.getSerializedSize();
+            }
+            batch = changes.hasNext() ? current : null;
+            if (batch == null) {
+              response.setBatchEnd(
+                  BatchEnd.newBuilder()
+                      .setCursor(encodeCursor(current.getCursor()))
+                      .setWatermarkMillis(current.getWatermarkMillis())
+                      .setDelayReason(current.getDelayReason().orElse("")));
+            }
+            return response.build();
+          }
+        };
+    return new Responses<>(responses, reader::close);
   }
 
   private static Change convertChange(io.rowshard.client.Change change) {

@@ -61,6 +61,7 @@ final class Errors {
           TIME_UNCONFIRMED,
           REPAIR_PENDING ->
           Status.UNAVAILABLE;
+      case INTERRUPTED -> Status.CANCELLED;
       case UNSUPPORTED -> Status.UNIMPLEMENTED;
       case INTERNAL -> Status.INTERNAL;
       default -> Status.FAILED_PRECONDITION;

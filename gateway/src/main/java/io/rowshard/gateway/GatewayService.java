@@ -26,7 +26,6 @@ import io.rowshard.gateway.v1.ScanRequest;
 import io.rowshard.gateway.v1.WriteRequest;
 import io.rowshard.runtime.PeerIdentity;
 import io.rowshard.runtime.TlsCredentials;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +39,10 @@ import javax.net.ssl.SSLSession;
 final class GatewayService {
   private static final Status STOPPING =
       Status.UNAVAILABLE.withDescription("the gateway is stopping");
+
+  /** A caller without it may expect a row in each response. */
+  private static final Metadata.Key<String> SCAN_PROGRESS_HEADER =
+      Metadata.Key.of("rowshard-scan-progress", Metadata.ASCII_STRING_MARSHALLER);
 
   private interface CallFactory<Q, R> {
     ServerCall.Listener<Request<Q>> createCall(
@@ -89,7 +92,11 @@ final class GatewayService {
                 GatewayGrpc.getScanMethod(),
                 ScanRequest.getDefaultInstance(),
                 ScanRequest.parser(),
-                createReadFactory(Reads::scanRows)),
+                (call, headers, client) -> {
+                  boolean reportsProgress = Boolean.parseBoolean(headers.get(SCAN_PROGRESS_HEADER));
+                  return new ReadCall<>(
+                      call, request -> Reads.scanRows(client, request, reportsProgress));
+                }),
             bindMethod(
                 GatewayGrpc.getListRangesMethod(),
                 ListRangesRequest.getDefaultInstance(),
@@ -125,7 +132,7 @@ final class GatewayService {
   }
 
   private static <Q, R> CallFactory<Q, R> createReadFactory(
-      BiFunction<RowshardClient, Q, Iterator<R>> reader) {
+      BiFunction<RowshardClient, Q, Responses<R>> reader) {
     return (call, headers, client) ->
         new ReadCall<>(call, request -> reader.apply(client, request));
   }
@@ -168,6 +175,16 @@ final class GatewayService {
     }
     ServerCall.Listener<Request<Q>> listener = factory.createCall(call, headers, lease.client());
     return new SimpleForwardingServerCallListener<>(listener) {
+      @Override
+      public void onMessage(Request<Q> request) {
+        CallInterrupter.runInterruptibly(() -> listener.onMessage(request));
+      }
+
+      @Override
+      public void onReady() {
+        CallInterrupter.runInterruptibly(listener::onReady);
+      }
+
       @Override
       public void onCancel() {
         releaseCall();

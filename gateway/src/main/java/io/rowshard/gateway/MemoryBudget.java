@@ -1,6 +1,7 @@
 package io.rowshard.gateway;
 
 import com.google.common.primitives.Ints;
+import io.grpc.Status;
 import java.util.concurrent.Semaphore;
 
 /** Bounds the heap of all parsed requests and pending mutations. Thread-safe. */
@@ -16,10 +17,19 @@ final class MemoryBudget {
   /**
    * Blocks until {@code bytes} are free, and returns the amount to release. A request above the
    * capacity takes all of it.
+   *
+   * @throws io.grpc.StatusRuntimeException if the current thread's call is cancelled first
    */
   int acquireBytes(long bytes) {
     int acquiredBytes = (int) Math.min(bytes, capacityBytes);
-    freeBytes.acquireUninterruptibly(acquiredBytes);
+    CallInterrupter.runInterruptibly(
+        () -> {
+          try {
+            freeBytes.acquire(acquiredBytes);
+          } catch (InterruptedException e) {
+            throw Status.CANCELLED.withCause(e).asRuntimeException();
+          }
+        });
     return acquiredBytes;
   }
 

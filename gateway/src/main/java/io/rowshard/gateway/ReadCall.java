@@ -4,7 +4,6 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.rowshard.gateway.RequestMarshaller.Request;
-import java.util.Iterator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadCall<Q, R> extends ServerCall.Listener<Request<Q>> {
   private final ServerCall<?, R> call;
-  private final Function<Q, Iterator<R>> reader;
-  private @Nullable Iterator<R> responses;
+  private final Function<Q, Responses<R>> reader;
+  private @Nullable Responses<R> responses;
   private boolean isClosed;
 
   /** Creates a call whose {@code reader}, and the iterator that it returns, may block. */
-  ReadCall(ServerCall<?, R> call, Function<Q, Iterator<R>> reader) {
+  ReadCall(ServerCall<?, R> call, Function<Q, Responses<R>> reader) {
     this.call = call;
     this.reader = reader;
     call.request(1);
@@ -46,10 +45,10 @@ final class ReadCall<Q, R> extends ServerCall.Listener<Request<Q>> {
   public void onReady() {
     try {
       while (responses != null && !isClosed && call.isReady() && !call.isCancelled()) {
-        if (responses.hasNext()) {
-          call.sendMessage(responses.next());
+        if (responses.iterator().hasNext()) {
+          call.sendMessage(responses.iterator().next());
         }
-        if (!responses.hasNext()) {
+        if (!responses.iterator().hasNext()) {
           closeCall(Status.OK);
         }
       }
@@ -65,9 +64,17 @@ final class ReadCall<Q, R> extends ServerCall.Listener<Request<Q>> {
     }
   }
 
+  @Override
+  public void onCancel() {
+    closeCall(Status.CANCELLED);
+  }
+
   private void closeCall(Status status) {
     if (!isClosed) {
       isClosed = true;
+      if (responses != null) {
+        responses.closer().run();
+      }
       call.close(status, new Metadata());
     }
   }

@@ -5,13 +5,14 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.rowshard.client.PagedScanner;
 import io.rowshard.client.RangeLocation;
 import io.rowshard.client.ReadOptions;
 import io.rowshard.client.Row;
+import io.rowshard.client.RowPage;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.gateway.v1.GetRequest;
 import io.rowshard.gateway.v1.GetResponse;
@@ -23,6 +24,7 @@ import io.rowshard.gateway.v1.ScanResponse;
 import io.rowshard.gateway.v1.Selection;
 import io.rowshard.gateway.v1.StoredCell;
 import io.rowshard.protocol.Limits;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,7 @@ final class Reads {
 
   private Reads() {}
 
-  static Iterator<GetResponse> getRow(RowshardClient client, GetRequest request) {
+  static Responses<GetResponse> getRow(RowshardClient client, GetRequest request) {
     checkRequest(request);
     GetResponse.Builder response = GetResponse.newBuilder();
     client
@@ -43,39 +45,55 @@ final class Reads {
             request.getRowKey().toByteArray(),
             convertSelection(request.getSelection()))
         .ifPresent(row -> response.setRow(convertRow(row)));
-    return Iterators.singletonIterator(response.build());
+    return Responses.of(response.build());
   }
 
-  /** An abandoned scan needs no cleanup: a scanner holds nothing on a server. */
-  static Iterator<ScanResponse> scanRows(RowshardClient client, ScanRequest request) {
+  /** With {@code reportsProgress}, a page without rows has a response too. */
+  static Responses<ScanResponse> scanRows(
+      RowshardClient client, ScanRequest request, boolean reportsProgress) {
     checkRequest(request);
     ReadOptions options = convertSelection(request.getSelection());
     options = request.getReverse() ? options.withReversed() : options;
     options = request.hasRowLimit() ? options.withRowLimit(request.getRowLimit()) : options;
-    Iterator<Row> rows =
-        client
-            .scan(
+    PagedScanner scanner =
+        (PagedScanner)
+            client.scan(
                 request.getTable(),
                 request.getStartKey().toByteArray(),
                 request.getEndKey().toByteArray(),
-                options)
-            .iterator();
-    return new AbstractIterator<>() {
-      @Override
-      protected @Nullable ScanResponse computeNext() {
-        ScanResponse.Builder response = ScanResponse.newBuilder();
-        long sizeBytes = 0;
-        while (sizeBytes < TARGET_RESPONSE_BYTES && rows.hasNext()) {
-          io.rowshard.gateway.v1.Row row = convertRow(rows.next());
-          response.addRows(row);
-          sizeBytes += row.getSerializedSize();
-        }
-        return response.getRowsCount() == 0 ? endOfData() : response.build();
-      }
-    };
+                options);
+    var responses =
+        new AbstractIterator<ScanResponse>() {
+          private Iterator<Row> rows = Collections.emptyIterator();
+
+          @Override
+          protected @Nullable ScanResponse computeNext() {
+            ScanResponse.Builder response = ScanResponse.newBuilder();
+            while (!rows.hasNext()) {
+              RowPage page = scanner.readPage();
+              if (page == null) {
+                return endOfData();
+              }
+              rows = page.rows().iterator();
+              byte[] resumeKey = page.nextStartKey();
+              if (reportsProgress && !rows.hasNext() && resumeKey != null) {
+                return response.setResumeKey(ByteString.copyFrom(resumeKey)).build();
+              }
+            }
+            long sizeBytes = 0;
+            while (sizeBytes < TARGET_RESPONSE_BYTES && rows.hasNext()) {
+              io.rowshard.gateway.v1.Row row = convertRow(rows.next());
+              response.addRows(row);
+              sizeBytes += row.getSerializedSize();
+            }
+            return response.build();
+          }
+        };
+    return new Responses<>(responses, scanner::close);
   }
 
-  static Iterator<ListRangesResponse> listRanges(RowshardClient client, ListRangesRequest request) {
+  static Responses<ListRangesResponse> listRanges(
+      RowshardClient client, ListRangesRequest request) {
     checkRequest(request);
     ListRangesResponse.Builder response = ListRangesResponse.newBuilder();
     for (RangeLocation range : client.admin().listRanges(request.getTable())) {
@@ -85,7 +103,7 @@ final class Reads {
               .setEndKey(unsafeWrap(range.endKey()))
               .setServerAddress(Strings.nullToEmpty(range.serverAddress())));
     }
-    return Iterators.singletonIterator(response.build());
+    return Responses.of(response.build());
   }
 
   static void checkRequest(Message request) {

@@ -35,6 +35,9 @@ public final class Operations {
 
     final boolean survivesRestart;
 
+    /** The future of the task. Confined to the loop. */
+    @Nullable CompletableFuture<T> step;
+
     Call(
         Supplier<CompletableFuture<T>> task,
         @Nullable CallbackDispatcher dispatcher,
@@ -42,7 +45,22 @@ public final class Operations {
       this.task = task;
       this.dispatcher = dispatcher;
       this.survivesRestart = survivesRestart;
-      result = new Completion<>(/* isBarrier= */ survivesRestart); // Only a flush survives.
+      result =
+          new Completion<>(/* isBarrier= */ survivesRestart) { // Only a flush survives.
+            @Override
+            public boolean cancel(boolean mayInterrupt) {
+              if (dispatcher == null) {
+                cancelCall(Call.this);
+              }
+              return super.cancel(mayInterrupt);
+            }
+          };
+    }
+
+    void cancelStep() {
+      if (step != null) {
+        step.cancel(false);
+      }
     }
 
     @Override
@@ -51,17 +69,17 @@ public final class Operations {
       if (result.hasOutcome()) {
         return;
       }
-      task.get()
-          .whenComplete(
-              (value, failure) -> {
-                try {
-                  result.setOutcome(
-                      value, failure instanceof CompletionException ? failure.getCause() : failure);
-                  deliverOutcome();
-                } catch (Throwable unexpected) {
-                  context.loop().abort(unexpected);
-                }
-              });
+      step = task.get();
+      step.whenComplete(
+          (value, failure) -> {
+            try {
+              result.setOutcome(
+                  value, failure instanceof CompletionException ? failure.getCause() : failure);
+              deliverOutcome();
+            } catch (Throwable unexpected) {
+              context.loop().abort(unexpected);
+            }
+          });
     }
 
     void deliverOutcome() {
@@ -124,13 +142,17 @@ public final class Operations {
 
   /**
    * Runs {@code task} on the loop, and completes the result there like the future that it returns.
-   * The result fails at once if the client is closed or overloaded. Thread-safe.
+   * The result fails at once if the client is closed or overloaded. Cancelling it cancels the
+   * task's future. Thread-safe.
    */
   public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> task) {
     return admitCall(new Call<>(task, null, /* survivesRestart= */ false));
   }
 
-  /** Like {@link #submit(Supplier)}, but no callback of the returned future runs on the loop. */
+  /**
+   * Like {@link #submit(Supplier)}, but no callback of the returned future runs on the loop, and
+   * cancelling it has no effect on the task.
+   */
   public <T> CompletableFuture<T> submit(
       Supplier<CompletableFuture<T>> task, CallbackDispatcher dispatcher) {
     return admitCall(new Call<>(task, dispatcher, /* survivesRestart= */ false));
@@ -178,6 +200,12 @@ public final class Operations {
     return calls.size() > SOFT_CALL_LIMIT;
   }
 
+  private synchronized void cancelCall(Call<?> call) {
+    if (!isClosed) {
+      context.loop().execute(call::cancelStep);
+    }
+  }
+
   private synchronized void removeCall(Call<?> call) {
     calls.remove(call);
   }
@@ -196,6 +224,7 @@ public final class Operations {
     return context.getNowNanos() + context.deliveryTimeoutNanos();
   }
 
+  /** Starts an operation, which ends if the returned future is cancelled on the loop. */
   public <T> CompletableFuture<T> start(
       Supplier<String> description, long deadlineNanos, Consumer<Operation<T>> attempt) {
     if (isStopped) {
@@ -206,6 +235,14 @@ public final class Operations {
     running.add(operation);
     CompletableFuture<T> result =
         operation.getResult().whenComplete((value, failure) -> running.remove(operation));
+    var unused =
+        result.whenComplete(
+            (value, failure) -> {
+              if (result.isCancelled()) {
+                running.remove(operation); // A cancelled stage skips its own action.
+                operation.fail(ErrorCode.INTERRUPTED, "the caller has abandoned it");
+              }
+            });
     operation.startAttempt();
     return result;
   }

@@ -18,6 +18,8 @@ final class ReadHandle {
   /** The channel of the latest request. An earlier owner has freed its snapshots with the range. */
   private @Nullable RpcChannel channel;
 
+  private @Nullable CompletableFuture<?> step;
+
   ReadHandle(ClientContext context) {
     this.context = context;
     operationId = context.loop().getRandom().nextLong();
@@ -31,14 +33,25 @@ final class ReadHandle {
     this.channel = channel;
   }
 
-  /** Returns the outcome of {@code read}, after cancelling it on its server if it has failed. */
+  /** Notes and returns the operation that the read now waits for. */
+  <T> CompletableFuture<T> trackStep(CompletableFuture<T> step) {
+    this.step = step;
+    return step;
+  }
+
+  /** Returns {@code read}. If that fails or is cancelled, it also ends here and on its server. */
   <T> CompletableFuture<T> cancelOnFailure(CompletableFuture<T> read) {
-    return read.whenComplete(
-        (value, failure) -> {
-          if (failure != null) {
-            sendCancellation();
-          }
-        });
+    var unused =
+        read.whenComplete(
+            (value, failure) -> {
+              if (failure != null) {
+                if (step != null) {
+                  step.cancel(false);
+                }
+                sendCancellation();
+              }
+            });
+    return read;
   }
 
   /** Opens no connection and is not retried, because the server also ends idle reads. */

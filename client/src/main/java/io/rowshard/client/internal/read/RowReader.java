@@ -96,11 +96,13 @@ public final class RowReader {
                   waitMillis -> request.setWaitMillis(waitMillis).build(),
                   row::addPage);
             });
-    return nextPage.thenCompose(
-        isComplete ->
-            isComplete
-                ? CompletableFuture.completedFuture(row.buildRow())
-                : readRemainingPages(handle, table, row, deadlineNanos));
+    return handle
+        .trackStep(nextPage)
+        .thenCompose(
+            isComplete ->
+                isComplete
+                    ? CompletableFuture.completedFuture(row.buildRow())
+                    : readRemainingPages(handle, table, row, deadlineNanos));
   }
 
   public CompletableFuture<RowPage> scanPage(PageRequest scan, long deadlineNanos) {
@@ -145,34 +147,36 @@ public final class RowReader {
 
   private CompletableFuture<ScanResponse> requestPage(
       ReadHandle handle, PageRequest scan, long streamId, long deadlineNanos) {
-    return caller.read(
-        "scan",
-        scan.table(),
-        scan.isReversed() ? scan.endKey() : scan.startKey(),
-        routes ->
-            scan.isReversed()
-                ? routes.countRangesBelow(scan.endKey()) - 1
-                : routes.findRange(scan.startKey()),
-        deadlineNanos,
-        (operation, owner, routes, index) -> {
-          if (!Keys.isInRange(scan.startKey(), scan.startKey(), scan.endKey())) {
-            operation.complete(new ScanResponse(new RowPage(List.of(), null), null, 0, 0));
-            return;
-          }
-          byte[] rangeBound =
-              scan.isReversed() ? routes.getStartKey(index) : routes.getEndKey(index);
-          ScanRequest.Builder request =
-              createScanRequest(scan, routes, index)
-                  .setOperationId(handle.getOperationId())
-                  .setStreamId(streamId);
-          caller.call(
-              handle::setChannel,
-              operation,
-              new Destination(owner, routes.getRangeId(index), /* isContinuation= */ false),
-              Methods.SCAN,
-              waitMillis -> request.setWaitMillis(waitMillis).build(),
-              body -> decodePage(scan, body, rangeBound, streamId != 0));
-        });
+    CompletableFuture<ScanResponse> response =
+        caller.read(
+            "scan",
+            scan.table(),
+            scan.isReversed() ? scan.endKey() : scan.startKey(),
+            routes ->
+                scan.isReversed()
+                    ? routes.countRangesBelow(scan.endKey()) - 1
+                    : routes.findRange(scan.startKey()),
+            deadlineNanos,
+            (operation, owner, routes, index) -> {
+              if (!Keys.isInRange(scan.startKey(), scan.startKey(), scan.endKey())) {
+                operation.complete(new ScanResponse(new RowPage(List.of(), null), null, 0, 0));
+                return;
+              }
+              byte[] rangeBound =
+                  scan.isReversed() ? routes.getStartKey(index) : routes.getEndKey(index);
+              ScanRequest.Builder request =
+                  createScanRequest(scan, routes, index)
+                      .setOperationId(handle.getOperationId())
+                      .setStreamId(streamId);
+              caller.call(
+                  handle::setChannel,
+                  operation,
+                  new Destination(owner, routes.getRangeId(index), /* isContinuation= */ false),
+                  Methods.SCAN,
+                  waitMillis -> request.setWaitMillis(waitMillis).build(),
+                  body -> decodePage(scan, body, rangeBound, streamId != 0));
+            });
+    return handle.trackStep(response);
   }
 
   private ScanRequest.Builder createScanRequest(PageRequest scan, TableRoutes routes, int index) {

@@ -178,6 +178,19 @@ public final class AsyncStreams {
               awaitBatch(operation, prepareFetcher(cursor), deadlineNanos, operation::complete));
     }
 
+    /** Stops fetching, without waiting. */
+    public void close() {
+      var unused =
+          operations.submit(
+              () -> {
+                if (fetcher != null) {
+                  fetcher.close();
+                  fetcher = null;
+                }
+                return CompletableFuture.completedFuture(null);
+              });
+    }
+
     private ChangeFetcher prepareFetcher(ChangeCursorRecord cursor) {
       if (fetcher != null && fetcher.continuesFrom(cursor, cluster.get())) {
         return fetcher;

@@ -31,7 +31,6 @@ import io.rowshard.runtime.Address;
 import io.rowshard.runtime.StepTimer;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +87,7 @@ final class ChangeFetcher {
   private final SpanTable spans;
   private final StepTimer timer;
   private final Map<Address, Source> sources = new LinkedHashMap<>();
-  private final Set<SpanProgress> copyingSpans = new HashSet<>();
+  private final Map<SpanProgress, CompletableFuture<?>> copies = new LinkedHashMap<>();
 
   /** The cursor of the last batch. */
   private ChangeCursorRecord cursor;
@@ -149,10 +148,19 @@ final class ChangeFetcher {
     return batch;
   }
 
+  /** Fails the waiting caller, if any, and ends the copies. */
   void close() {
+    CompletableFuture<FetchedBatch> batch = waiter;
     isClosed = true;
     waiter = null;
     timer.close();
+    List.copyOf(copies.values()).forEach(copy -> copy.cancel(false));
+    if (batch != null) {
+      batch.completeExceptionally(
+          failure != null
+              ? failure.get()
+              : createFailure(ErrorCode.INTERRUPTED, "the poll was abandoned"));
+    }
   }
 
   private void runStep() {
@@ -164,7 +172,6 @@ final class ChangeFetcher {
         !pages.isEmpty() || context.getNowNanos() >= waitDeadlineNanos || isSeekComplete();
     if (failure != null && pages.isEmpty()) {
       close();
-      batch.completeExceptionally(failure.get());
     } else if (isDue) {
       waiter = null;
       FetchedBatch fetched = takeBatch();
@@ -486,17 +493,17 @@ final class ChangeFetcher {
   }
 
   private void startCopies() {
-    if (!mayHaveUncopiedSpans || copyingSpans.size() >= MAX_CONCURRENT_COPY_COUNT) {
+    if (!mayHaveUncopiedSpans || copies.size() >= MAX_CONCURRENT_COPY_COUNT) {
       return;
     }
     List<SpanProgress> uncopiedSpans =
         spans.listSpans().stream().filter(SpanProgress::isUncopied).toList();
     mayHaveUncopiedSpans = !uncopiedSpans.isEmpty();
     for (SpanProgress span : uncopiedSpans) {
-      if (copyingSpans.size() < MAX_CONCURRENT_COPY_COUNT
+      if (copies.size() < MAX_CONCURRENT_COPY_COUNT
           && bufferedBytes < BUFFER_BYTES
           && span.retryNanos <= context.getNowNanos()
-          && copyingSpans.add(span)) {
+          && !copies.containsKey(span)) {
         startCopy(span);
       }
     }
@@ -505,15 +512,20 @@ final class ChangeFetcher {
   @SuppressWarnings("FutureReturnValueIgnored") // The last stage catches everything.
   private void startCopy(SpanProgress span) {
     long deadlineNanos = context.getNowNanos() + context.deliveryTimeoutNanos();
-    rows.copyPage(
+    var copy =
+        rows.copyPage(
             cursor.getTableName(),
             span.toMessage(),
             cursor.getStreamId(),
             COPY_PAGE_BYTES,
-            deadlineNanos)
-        .handle(
+            deadlineNanos);
+    copies.put(span, copy);
+    copy.handle(
             (page, cause) -> {
-              copyingSpans.remove(span);
+              copies.remove(span);
+              if (isClosed) {
+                return null;
+              }
               requestStep();
               if (cause != null) {
                 handleCopyFailure(
