@@ -34,6 +34,9 @@ public interface ChangeSource {
    */
   CompletableFuture<Void> readChanges(ChangeRead read);
 
+  /** Returns an upper bound of the bytes of all entries that {@link #readState} can return. */
+  long estimateStateBytes();
+
   /**
    * Reads the entries of {@code span} from {@code start} on, as they are during this call. The page
    * exceeds {@code byteLimit} by one cell or one small row at most.

@@ -77,6 +77,7 @@ final class PageApplication implements StandbySink.Page {
     if (!standby.isCurrent(span)) {
       return Status.FINISHED;
     }
+    standby.checkCursorSize();
     entries.clear();
     rowCount = 0;
     SourceProgress.Builder progress = span.getProgress().toBuilder();

@@ -178,6 +178,11 @@ final class RangeChanges implements ChangeSource {
   }
 
   @Override
+  public long estimateStateBytes() {
+    return StateScan.estimateBytes(state);
+  }
+
+  @Override
   public CompletableFuture<StatePage> readState(
       ChangeSpan span, SourceProgress.CopyPoint start, int byteLimit) {
     return StateScan.readPage(

@@ -21,6 +21,7 @@ import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.memtable.KeyBound;
 import io.rowshard.storage.memtable.Memtable;
 import io.rowshard.storage.memtable.SourceSpans;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,12 +44,16 @@ final class RangeStandby implements StandbySink {
       SourceSpans logged, SourceSpans current, RangeMap<KeyBound, Long> rowCutoffs) {}
 
   private static final long UNKNOWN_CUTOFF = -1;
+  private static final long UNMEASURED_BYTES = -1;
 
   private final RangeState state;
   private final CellResolver resolver;
   private final RangeLoader loader;
   private SourceCursor flushedCursor;
   private @Nullable Cursors cursors;
+
+  /** The size of the logged cursor. It is measured from the first page on. */
+  private long loggedBytes = UNMEASURED_BYTES;
 
   RangeStandby(
       RangeState state, CellResolver resolver, RangeLoader loader, SourceCursor flushedCursor) {
@@ -59,7 +64,48 @@ final class RangeStandby implements StandbySink {
   }
 
   @Override
-  public SourceCursor getCursor(int lossNumber) {
+  public List<SourceSpan> listSpans(int lossNumber, ByteString startKey, ByteString endKey) {
+    return loadCursors(lossNumber).current.listSpans(startKey, endKey);
+  }
+
+  @Override
+  public List<SourceSpan> listSpans(int lossNumber) {
+    return listRangeSpans(loadCursors(lossNumber).current);
+  }
+
+  @Override
+  public SourceCursor getLoggedCursor(int lossNumber) {
+    SourceSpans logged = loadCursors(lossNumber).logged;
+    return SourceCursor.newBuilder()
+        .setScope(logged.getScope())
+        .addAllSpans(listRangeSpans(logged))
+        .build();
+  }
+
+  @Override
+  public List<ByteString> findCursorSplitKeys() {
+    return loggedBytes > CursorLimits.SPLIT_BYTES
+        ? CursorLimits.chooseSplitKeys(listRangeSpans(getCursors().logged))
+        : List.of();
+  }
+
+  /** Refuses a further record until the range has split, if the cursor has no space for one. */
+  void checkCursorSize() throws IOException {
+    if (loggedBytes == UNMEASURED_BYTES) {
+      measureCursor();
+    }
+    if (loggedBytes > CursorLimits.MAX_LOGGED_BYTES) {
+      throw new IOException(
+          "its cursor has %d bytes, above the limit of %d, so it waits for a split"
+              .formatted(loggedBytes, CursorLimits.MAX_LOGGED_BYTES));
+    }
+  }
+
+  private void measureCursor() {
+    loggedBytes = CursorLimits.measureSpans(listRangeSpans(getCursors().logged));
+  }
+
+  private Cursors loadCursors(int lossNumber) {
     Replication replication = state.clock.getTable().getReplication();
     SourceCursor.Scope scope = createScope(replication, lossNumber);
     if (cursors == null || !cursors.current.getScope().equals(scope)) {
@@ -72,11 +118,9 @@ final class RangeStandby implements StandbySink {
       cursors =
           new Cursors(
               loadLoggedSpans(replication, scope), loadLoggedSpans(replication, scope), rowCutoffs);
+      loggedBytes = UNMEASURED_BYTES;
     }
-    return SourceCursor.newBuilder()
-        .setScope(scope)
-        .addAllSpans(listRangeSpans(cursors.current))
-        .build();
+    return cursors;
   }
 
   private static SourceCursor.Scope createScope(Replication replication, int lossNumber) {
@@ -205,6 +249,7 @@ final class RangeStandby implements StandbySink {
     record.applyTo(state.active, state.engine.workspace());
     state.clock.advanceTo(state.active.getNewestTimestampMillis());
     getCursors().logged.addSpan(span);
+    measureCursor();
     setCurrent(span);
   }
 
@@ -227,7 +272,9 @@ final class RangeStandby implements StandbySink {
       SourceSpans spans = new SourceSpans();
       spans.addCursor(flushedCursor);
       manifest.setSourceCursor(
-          SourceCursor.newBuilder().setScope(scope).addAllSpans(listRangeSpans(spans)));
+          SourceCursor.newBuilder()
+              .setScope(scope)
+              .addAllSpans(CursorLimits.fitSpans(listRangeSpans(spans))));
     }
   }
 }

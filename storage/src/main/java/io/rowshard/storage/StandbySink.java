@@ -37,7 +37,8 @@ public interface StandbySink {
     /**
      * Applies the next part of the page, and appends at most one record to {@code redo}.
      *
-     * @throws IOException if the page is malformed, in which case this part has no effect
+     * @throws IOException if the page is malformed or the cursor is full, in which case this part
+     *     has no effect
      */
     Status applyNext(ByteBuf redo) throws IOException;
 
@@ -48,16 +49,21 @@ public interface StandbySink {
   }
 
   /**
-   * Returns the progress of all the range's keys, which has not committed yet.
+   * Returns the progress of the range's keys in {@code [startKey, endKey)}, which has not committed
+   * yet. An empty {@code endKey} is unbounded.
    *
    * @param lossNumber of the range's last accepted loss; another number starts a new copy
    */
-  SourceCursor getCursor(int lossNumber);
+  List<SourceSpan> listSpans(int lossNumber, ByteString startKey, ByteString endKey);
 
-  /** Returns the spans of {@link #getCursor}. */
-  default List<SourceSpan> listSpans(int lossNumber) {
-    return getCursor(lossNumber).getSpansList();
-  }
+  /** Returns the progress of all the range's keys. */
+  List<SourceSpan> listSpans(int lossNumber);
+
+  /** Returns the progress of all the range's keys as of its last record. */
+  SourceCursor getLoggedCursor(int lossNumber);
+
+  /** Returns the keys at which the range must split for the size of its cursor, if any. */
+  List<ByteString> findCursorSplitKeys();
 
   /** Makes the keys of {@code span} start a new copy, if they still have its progress. */
   void restartCopy(SourceSpan span);

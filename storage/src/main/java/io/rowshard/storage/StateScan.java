@@ -3,6 +3,7 @@ package io.rowshard.storage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.SourceProgress.CopyPoint;
 import io.rowshard.protocol.proto.StatePage;
 import io.rowshard.runtime.EventLoop;
@@ -60,6 +61,9 @@ final class StateScan {
   /** A large cell is held as it is stored, decompressed, merged, and in the page. */
   private static final int CELL_COPY_COUNT = 4;
 
+  /** The most by which LZ4 shrinks its input. */
+  private static final int MAX_COMPRESSION_RATIO = 255;
+
   private final EventLoop loop;
   private final MemoryPool memory;
   private final long rangeId;
@@ -102,6 +106,19 @@ final class StateScan {
           scan.submitStep();
           return scan.result;
         });
+  }
+
+  /** See {@link ChangeSource#estimateStateBytes}. */
+  static long estimateBytes(RangeState state) {
+    long byteCount = state.getMemtables().stream().mapToLong(Memtable::getMemoryBytes).sum();
+    for (Run run : state.getRuns()) {
+      RunFooter footer = run.peekFooter();
+      byteCount +=
+          footer == null
+              ? MAX_COMPRESSION_RATIO * run.getInfo().getFile().getLength()
+              : footer.getRows().getRawBytes() + footer.getIdempotencyKeys().getRawBytes();
+    }
+    return byteCount;
   }
 
   private StateScan(

@@ -223,6 +223,22 @@ class StandbyPageTest {
     assertThat(standby.get("row")).isEqualTo(primary.get("row"));
   }
 
+  /** A primary of release 0.3.0 sends no cutoff, and the standby's estimate can be ahead of it. */
+  @Test
+  void appendToACellThatHasExpiredOnTheStandbyStartsACopy() throws IOException {
+    primary.apply(TestMutation.append("row", "list", "a"));
+    catchUp();
+    standby.table =
+        standby.table.toBuilder()
+            .setExpiredBeforeMillis(SimulatedMachine.START_EPOCH_MILLIS + 60_000)
+            .build();
+    standby.store.startPurge();
+    primary.apply(TestMutation.append("row", "list", "b"));
+    applyPage(readPage(300));
+
+    assertThat(getSpan().getProgress().getLacksRows()).isTrue();
+  }
+
   @Test
   void replaysStoredRecords() {
     standby.simulation.await(

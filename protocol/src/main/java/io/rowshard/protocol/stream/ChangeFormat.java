@@ -34,5 +34,8 @@ public final class ChangeFormat {
   /** A standby's response may exceed its limit by a few blocks, but not by a large cell. */
   public static final int MAX_EXCESS_BYTES = 256 << 10;
 
+  /** The most spans of one request whose entries a standby gets. */
+  public static final int MAX_STATE_COUNT = 64;
+
   private ChangeFormat() {}
 }

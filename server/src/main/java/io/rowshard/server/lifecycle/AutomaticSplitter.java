@@ -1,6 +1,7 @@
 package io.rowshard.server.lifecycle;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.MetadataPressure;
@@ -8,6 +9,7 @@ import io.rowshard.server.ServerContext;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.Release;
 import io.rowshard.server.session.SessionMemory;
+import io.rowshard.server.standby.RangeProgresses;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -31,7 +33,10 @@ final class AutomaticSplitter {
     stepStartNanos = context.loop().getMonotonicNanos();
   }
 
-  /** Ends a step of each range's load measurement, and splits those whose demand needs it. */
+  /**
+   * Ends a step of each range's load measurement, and splits those whose demand needs it, or whose
+   * cursor does as a standby's.
+   */
   void splitBusyRanges(List<Range> openRanges) {
     long nowNanos = context.loop().getMonotonicNanos();
     double stepSeconds = (nowNanos - stepStartNanos) / 1e9;
@@ -43,6 +48,11 @@ final class AutomaticSplitter {
               .getLoad()
               .getSplitDetector()
               .endStep(stepSeconds, splitRowsPerSecond, () -> computeMaxPartCount(range));
+      List<ByteString> cursorKeys = RangeProgresses.findSplitKeys(range);
+      if (!cursorKeys.isEmpty()) {
+        List<ByteString> keys = cursorKeys.stream().limit(computeMaxPartCount(range) - 1).toList();
+        split = new Release.Split(keys, List.of(), /* isAutomatic= */ true);
+      }
       if (split != null && admitsSplit(range)) {
         releaser.splitRange(range, isMultiwayEnabled() ? split : split.withoutRates());
       }

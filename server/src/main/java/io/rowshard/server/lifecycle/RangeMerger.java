@@ -11,6 +11,7 @@ import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.Release;
 import io.rowshard.server.session.RangeSessions;
+import io.rowshard.server.standby.RangeProgresses;
 import io.rowshard.server.write.Flusher;
 import io.rowshard.storage.ChangeSource;
 import io.rowshard.storage.RangeStore;
@@ -87,6 +88,7 @@ final class RangeMerger {
         && !store.hasUnreadableRuns()
         && !store.hasHashedKeys()
         && !hasChanges(store)
+        && !RangeProgresses.hasLargeCursor(range)
         && !refusesLostEventTimes(range);
   }
 

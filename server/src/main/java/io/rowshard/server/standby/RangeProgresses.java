@@ -2,11 +2,14 @@ package io.rowshard.server.standby;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.SourceCursor;
 import io.rowshard.protocol.proto.SourceProgress;
 import io.rowshard.protocol.proto.SourceSpan;
 import io.rowshard.protocol.proto.StandbyProgressResponse.RangeProgress;
 import io.rowshard.server.range.Range;
+import io.rowshard.storage.CursorLimits;
 import io.rowshard.storage.StandbySink;
 import java.util.List;
 
@@ -31,8 +34,21 @@ public final class RangeProgresses {
     return merged.addAllSpans(upperCursor.getSpansList()).build();
   }
 
+  /** Returns whether an open range is a standby's, and its cursor is too large for a merge. */
+  public static boolean hasLargeCursor(Range range) {
+    return ReplicationRoles.isStandby(range.getTable())
+        && getCursor(range).getSerializedSize() > CursorLimits.MAX_MERGEABLE_BYTES;
+  }
+
+  /** Returns the keys at which an open range must split for the size of its cursor, if any. */
+  public static List<ByteString> findSplitKeys(Range range) {
+    return ReplicationRoles.appliesChanges(range.getTable())
+        ? getSink(range).findCursorSplitKeys()
+        : List.of();
+  }
+
   private static SourceCursor getCursor(Range range) {
-    return getSink(range).getCursor(range.getLossBound().getLossNumber());
+    return getSink(range).getLoggedCursor(range.getLossBound().getLossNumber());
   }
 
   /** Returns the lowest values among the spans. They include records that have not committed. */

@@ -9,11 +9,11 @@ import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.MapUpdate;
 import io.rowshard.protocol.proto.RangeRoute;
 import io.rowshard.protocol.proto.ServerInfo;
-import io.rowshard.protocol.proto.SourceSpan;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
+import io.rowshard.storage.memtable.KeyBound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,19 +36,19 @@ final class SourceRoutes {
    */
   private static final long FULL_REFRESH_DELAY_NANOS = SECONDS.toNanos(60);
 
-  /** The keys of a standby's span that lie in one range of the primary. */
-  record Part(SourceSpan span, long rangeId, Address owner) {}
+  /** Keys that lie in one range of the primary. */
+  record Part(ByteString startKey, ByteString endKey, long rangeId, Address owner) {}
 
   private record Route(long rangeId, int serverId) {}
 
   private final EventLoop loop;
   private final Supplier<TableInfo> localTable;
   private final Function<Address, RpcChannel> channels;
-  private final NavigableMap<ByteString, Route> routesByStart =
-      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  private final NavigableMap<KeyBound, Route> routesByStart = new TreeMap<>();
   private final Map<Integer, Address> liveAddressesById = new TreeMap<>();
   private int tableId;
   private long version;
+  private long revision;
   private boolean isRefreshing;
   private long lastRequestNanos;
   private long nextRefreshNanos;
@@ -71,31 +71,31 @@ final class SourceRoutes {
     return problem;
   }
 
-  /** Passes the parts of {@code span} that have an owner, and returns whether all do. */
-  boolean cutSpan(SourceSpan span, Consumer<Part> action) {
-    ByteString startKey = span.getStartKey();
-    Map.Entry<ByteString, Route> entry = routesByStart.floorEntry(startKey);
+  /** Returns a number that rises whenever {@link #cutKeys} may give another result. */
+  long getRevision() {
+    return revision;
+  }
+
+  /**
+   * Passes the parts of {@code [startKey, endKey)} that have an owner, and returns whether all do.
+   */
+  boolean cutKeys(ByteString startKey, ByteString endKey, Consumer<Part> action) {
+    ByteString partStartKey = startKey;
+    Map.Entry<KeyBound, Route> entry = routesByStart.floorEntry(new KeyBound(startKey));
     boolean isRouted = entry != null;
     while (entry != null) {
-      Map.Entry<ByteString, Route> next = routesByStart.higherEntry(entry.getKey());
-      if (next != null
-          && !span.getEndKey().isEmpty()
-          && ByteString.unsignedLexicographicalComparator().compare(next.getKey(), span.getEndKey())
-              >= 0) {
+      Map.Entry<KeyBound, Route> next = routesByStart.higherEntry(entry.getKey());
+      if (next != null && !endKey.isEmpty() && next.getKey().compareTo(new KeyBound(endKey)) >= 0) {
         next = null;
       }
-      ByteString endKey = next == null ? span.getEndKey() : next.getKey();
+      ByteString partEndKey = next == null ? endKey : next.getKey().bytes();
       Address owner = liveAddressesById.get(entry.getValue().serverId);
       if (owner == null) {
         isRouted = false;
       } else {
-        action.accept(
-            new Part(
-                span.toBuilder().setStartKey(startKey).setEndKey(endKey).build(),
-                entry.getValue().rangeId,
-                owner));
+        action.accept(new Part(partStartKey, partEndKey, entry.getValue().rangeId, owner));
       }
-      startKey = endKey;
+      partStartKey = partEndKey;
       entry = next;
     }
     return isRouted;
@@ -166,6 +166,10 @@ final class SourceRoutes {
   }
 
   private void applyPages(List<MapUpdate> pages, boolean isWholeMap) {
+    if (isWholeMap
+        || pages.stream().anyMatch(page -> page.getServersCount() + page.getRoutesCount() > 0)) {
+      revision++;
+    }
     if (isWholeMap) {
       routesByStart.clear();
       liveAddressesById.clear();
@@ -188,12 +192,13 @@ final class SourceRoutes {
       tableId = route.getTableId();
       routesByStart.clear();
     }
+    KeyBound start = new KeyBound(route.getStartKey());
     if (route.hasEndKey()) {
       (route.getEndKey().isEmpty()
-              ? routesByStart.tailMap(route.getStartKey())
-              : routesByStart.subMap(route.getStartKey(), route.getEndKey()))
+              ? routesByStart.tailMap(start)
+              : routesByStart.subMap(start, new KeyBound(route.getEndKey())))
           .clear();
     }
-    routesByStart.put(route.getStartKey(), new Route(route.getRangeId(), route.getServerId()));
+    routesByStart.put(start, new Route(route.getRangeId(), route.getServerId()));
   }
 }

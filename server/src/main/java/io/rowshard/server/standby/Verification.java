@@ -49,12 +49,9 @@ final class Verification {
     return isAnswered;
   }
 
-  /**
-   * Returns whether {@code span} of {@code spanRange} has the first key, and is not being copied.
-   */
-  boolean startsIn(Range spanRange, SourceSpan span) {
-    return spanRange == range
-        && !span.getProgress().hasCopyPoint()
+  /** Returns whether {@code span} of the range has the first key, and is not being copied. */
+  boolean startsIn(SourceSpan span) {
+    return !span.getProgress().hasCopyPoint()
         && KEY_ORDER.compare(span.getStartKey(), request.getStartKey()) <= 0
         && isBelow(request.getStartKey(), span.getEndKey());
   }

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.cluster.TableExpiry;
@@ -43,9 +42,11 @@ import io.rowshard.storage.ChangeRead;
 import io.rowshard.storage.ChangeSource;
 import io.rowshard.storage.PositionAllocator;
 import io.rowshard.storage.StorageClock;
+import io.rowshard.storage.memtable.KeyBound;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -153,11 +154,10 @@ public final class ChangeService {
   }
 
   private static boolean containsSpan(RangeRecord range, ChangeSpan span) {
-    Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
-    return order.compare(span.getStartKey(), range.getStartKey()) >= 0
+    return new KeyBound(span.getStartKey()).compareTo(new KeyBound(range.getStartKey())) >= 0
         && (range.getEndKey().isEmpty()
             || (!span.getEndKey().isEmpty()
-                && order.compare(span.getEndKey(), range.getEndKey()) <= 0));
+                && new KeyBound(span.getEndKey()).compareTo(new KeyBound(range.getEndKey())) <= 0));
   }
 
   /** One request. It reads its spans in order, until its bytes are used up. */
@@ -176,8 +176,8 @@ public final class ChangeService {
     private long pageBytes;
     private long stateBytes;
 
-    /** The entries of the first span as of the closed position, if a standby has asked for them. */
-    private @Nullable CompletableFuture<StatePage> state;
+    /** By the index of the span: the entries as of the closed position, for a standby. */
+    private final Map<Integer, CompletableFuture<StatePage>> states = new HashMap<>();
 
     Call(
         ReadChangesRequest request,
@@ -211,12 +211,29 @@ public final class ChangeService {
         }
         sampledRanges.add(range != null && servesChanges(range) ? range : null);
       }
-      Range copiedRange = hasCopyPoint(request) ? sampledRanges.get(0) : null;
-      if (copiedRange != null && hasRequestedStream(copiedRange.getTable(), request)) {
-        RangeSpan first = request.getSpans(0);
-        state =
-            requireNonNull(copiedRange.getStore().getChanges())
-                .readState(first.getSpan(), first.getCopyPoint(), (int) (byteLimit + 1) / 2);
+      if (hasCopyPoint(request)) {
+        readStates();
+      }
+    }
+
+    /** The states get half of the limit. Each but the first must fit in what that leaves. */
+    private void readStates() {
+      int limitBytes = (int) (byteLimit + 1) / 2;
+      long freeBytes = limitBytes;
+      for (int index = 0;
+          index < Math.min(request.getSpansCount(), ChangeFormat.MAX_STATE_COUNT)
+              && request.getSpans(index).hasCopyPoint();
+          index++) {
+        RangeSpan span = request.getSpans(index);
+        Range range = sampledRanges.get(index);
+        if (range != null && hasRequestedStream(range.getTable(), request)) {
+          ChangeSource source = requireNonNull(range.getStore().getChanges());
+          long rangeBytes = source.estimateStateBytes();
+          if (index == 0 || rangeBytes < freeBytes) {
+            freeBytes -= rangeBytes;
+            states.put(index, source.readState(span.getSpan(), span.getCopyPoint(), limitBytes));
+          }
+        }
       }
     }
 
@@ -269,6 +286,7 @@ public final class ChangeService {
                 ? completedFuture(describeUnavailability(span.getRangeId()))
                 : readSpan(range, span).thenCompose(this::addState);
         boolean isAsynchronous = !page.isDone();
+        CompletableFuture<StatePage> state = states.get(response.getPagesCount());
         loop.observe(
             page,
             built -> addPage(built, isAsynchronous),
@@ -290,13 +308,14 @@ public final class ChangeService {
     }
 
     private CompletableFuture<ChangePage.Builder> addState(ChangePage.Builder page) {
-      if (state == null || response.getPagesCount() > 0 || !page.getComplete()) {
+      CompletableFuture<StatePage> state = states.get(response.getPagesCount());
+      if (state == null || !page.getComplete()) {
         return completedFuture(page);
       }
       return state.thenApply(
           entries -> {
             remainingBytes -= entries.getEntries().size();
-            stateBytes = entries.getEntries().size();
+            stateBytes += entries.getEntries().size();
             return page.setState(entries);
           });
     }

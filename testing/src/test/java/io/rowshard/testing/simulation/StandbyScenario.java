@@ -43,6 +43,10 @@ abstract class StandbyScenario {
   }
 
   StandbyScenario(Scenario primary) {
+    this(primary, 8 << 20);
+  }
+
+  StandbyScenario(Scenario primary, long memoryBytes) {
     this.primary = primary;
     simulation = primary.simulation;
     SegmentConfig segments =
@@ -52,7 +56,7 @@ abstract class StandbyScenario {
             simulation,
             new SimulatedCluster.Settings(
                 coordinator -> coordinator.balancingEnabled(false),
-                server -> server.memoryBytes(8 << 20).segment(segments)),
+                server -> server.memoryBytes(memoryBytes).segment(segments)),
             "west-");
     IntStream.range(0, 4).forEach(index -> cluster.addServer(""));
     simulation.runUntil(() -> cluster.getServers().stream().allMatch(cluster::isReady));
