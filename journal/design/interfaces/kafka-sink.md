@@ -33,8 +33,41 @@ The connector's name is not a part, because a renamed connector reads the topic 
 - It waits for dead letters before `preCommit`, so the task itself waits for those that it reports there.
 - An exception from `preCommit` rewinds the consumer and does not stop the task. The task keeps it for the next `put`.
 - An idle task gets no `put` until the next commit, so retries need `context.timeout`.
+- It keeps a batch that the task refuses with `RetriableException`, or that batch's offsets, across a rebalance. So the task accepts every batch, and pauses its partitions instead.
+- A pause or resume wakes the consumer up. Inside a rebalance, that leaves stale offsets, [discards a poll's records](../../bugs/kafka/wakeup-discards-a-poll.md), or skips `open`.
+  We first expected that accepting every batch would suffice, and the simulation refuted that at its ninth seed.
+- A wakeup also discards the task's poll timeout, and a resume calls no method of the task. A task with paused partitions then waits until its next commit.
+
+## Expired keys
+
+`KEY_EXPIRED` was an invalid record, so that one old event could not block a tolerant task. But a long outage expires the whole backlog. The sink cannot tell the two apart, so it stops, and `skip.expired` is the operator's decision.
+
+## Final rejections
+
+An increment or append that its row rejects must stay rejected once it is a dead letter.
+
+| Option | Verdict |
+|---|---|
+| Servers store every such rejection under its key | It needs a format and a finalized cluster. It also breaks every program that repairs a row and repeats the write, including a Kafka task without a tolerance. |
+| Servers store it on request | It needs the format, a protocol field and a method of the client. |
+| The sink uses the key for a delete of an empty column range, before it reports the record | Chosen. It works with every release, and needs no further grant. |
+
+If that delete conflicts, another owner has used the key meanwhile, and one more attempt of the record gives its outcome. A replay's conflict is followed by the same delete, which is a duplicate if the record was rejected before.
+
+## Values across an upgrade
+
+A record that one release wrote can be replayed by the next. If only its cells differ, the replay fails with `KEY_CONFLICT`, and is reported. If its table, row key or idempotency key differed, it would count twice without any error.
+
+| Option for a floating-point number in a key | Verdict |
+|---|---|
+| Plain notation, as in cells | A replay counts twice, a counter continues in a second row, and a delete misses the first. |
+| Plain notation, after a probe of the former key | It prevents only the first of these, and doubles such writes for good. |
+| Reject the record | A connector would stop at its first large or small number. |
+| Keep the exponent | Chosen, as `Notation.KEY`. |
 
 ## Tests
+
+`WorkerSimulationTest` runs the task in Kafka's own `WorkerSinkTask`, with models of the consumer, the table and the dead-letter queue. `StoredValuesTest` checks that distinct values give distinct bytes through the real converters.
 
 A seeded model runs several owners of one partition against failing writes. It fails if keyed writes are pipelined. At first it passed with a scheduler that repeated only the failed puts, because the model
 handled each outcome before the next arrived. It now lets outcomes accumulate, and catches that too.

@@ -3,6 +3,8 @@ package io.rowshard.kafka;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigException;
 
 /**
@@ -10,11 +12,15 @@ import org.apache.kafka.common.config.ConfigException;
  * read the worker's default converters, so a connector must name its own.
  */
 final class ConverterCheck {
-  private static final String STRING_CONVERTER = "org.apache.kafka.connect.storage.StringConverter";
+  static final String BYTE_ARRAY_CONVERTER =
+      "org.apache.kafka.connect.converters.ByteArrayConverter";
 
   /** Connect also accepts a class's simple name, with or without its type's suffix. */
   private static final Set<String> JSON_NAMES =
       Set.of("org.apache.kafka.connect.json.JsonConverter", "JsonConverter", "Json");
+
+  private static final Set<String> STRING_NAMES =
+      Set.of("org.apache.kafka.connect.storage.StringConverter", "StringConverter", "String");
 
   private static final Set<String> SIMPLE_HEADER_NAMES =
       Set.of(
@@ -28,17 +34,31 @@ final class ConverterCheck {
   /** Throws a {@link ConfigException} that names the first missing or inexact converter. */
   static void checkConverters(Map<String, String> properties) {
     String exactConverters =
-        ExactJsonConverter.class.getName() + " for JSON, or " + STRING_CONVERTER + " for text";
+        ExactJsonConverter.class.getName()
+            + " for JSON, or "
+            + BYTE_ARRAY_CONVERTER
+            + " for text or bytes";
     checkConverter(properties, "key.converter", exactConverters);
     checkConverter(properties, "value.converter", exactConverters);
     if (properties.values().stream().anyMatch(text -> String.valueOf(text).contains("${header."))) {
-      checkConverter(properties, "header.converter", STRING_CONVERTER);
+      checkConverter(properties, "header.converter", BYTE_ARRAY_CONVERTER);
     }
+  }
+
+  /** Returns those of "key", "value" and "header" that a {@code StringConverter} reads. */
+  static Set<String> findDecodedParts(Map<String, ?> properties) {
+    return Stream.of("key", "value", "header")
+        .filter(part -> STRING_NAMES.contains(getName(properties, part + ".converter")))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static String getName(Map<String, ?> properties, String setting) {
+    return Objects.toString(properties.get(setting), "").strip();
   }
 
   private static void checkConverter(
       Map<String, String> properties, String setting, String advice) {
-    String name = Objects.toString(properties.get(setting), "").strip();
+    String name = getName(properties, setting);
     String reason;
     if (name.isEmpty()) {
       reason = "set it on the connector, because the worker's default may change numbers";

@@ -12,11 +12,10 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.components.Versioned;
-import org.apache.kafka.connect.data.Decimal;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
 import org.apache.kafka.connect.errors.DataException;
@@ -28,45 +27,53 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads JSON with the settings and formats of Kafka's {@link JsonConverter}, but changes no value.
  * That converter keeps the low bits of a large integer, rounds fractions, reads a value of the
- * wrong type as 0, and ignores repeated fields and trailing text.
+ * wrong type as 0, replaces a null by a default, and ignores repeated fields and trailing text.
+ *
+ * <p>For a document that it rejects, it returns a map whose every access throws the cause.
  */
 public final class ExactJsonConverter implements Converter, Versioned {
-  /** Bounds the length of a number in plain notation. Jackson limits its digits likewise. */
-  private static final int MAX_SCALE = 1000;
+  private static final ObjectReader SCHEMALESS_JSON =
+      createReader(new NumberReader(NumberText::wrapNumber, ExactJsonConverter::convertFraction));
+  private static final ObjectReader DECIMAL_JSON =
+      createReader(new NumberReader(number -> number, number -> number));
 
-  private static final ObjectReader JSON =
-      JsonMapper.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .addModule(new SimpleModule().addDeserializer(Number.class, new NumberReader()))
-          .build()
-          .readerFor(Object.class);
+  /** Yields a {@code Long} for an integer of 64 bits, and converts every other number. */
+  private static final class NumberReader extends JsonDeserializer<Object> {
+    private final Function<BigDecimal, Object> integerConversion;
+    private final Function<BigDecimal, Object> fractionConversion;
 
-  /** Yields Connect's {@code Long} or {@code Double} if that is exact, or a {@code BigDecimal}. */
-  private static final class NumberReader extends JsonDeserializer<Number> {
+    NumberReader(
+        Function<BigDecimal, Object> integerConversion,
+        Function<BigDecimal, Object> fractionConversion) {
+      this.integerConversion = integerConversion;
+      this.fractionConversion = fractionConversion;
+    }
+
     @Override
-    public Number deserialize(JsonParser parser, DeserializationContext context)
+    public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
-      if (parser.isExpectedNumberIntToken()) {
-        return parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-            ? parser.getDecimalValue()
-            : Long.valueOf(parser.getLongValue());
+      if (parser.isExpectedNumberIntToken()
+          && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+        return parser.getLongValue();
       }
       BigDecimal exact = parser.getDecimalValue();
-      if (exact.scale() > MAX_SCALE || exact.scale() < -MAX_SCALE) {
+      if (!Notation.hasValidScale(exact)) {
         throw new DataException(
-            "the exponent of %s exceeds %d".formatted(Values.quote(parser.getText()), MAX_SCALE));
+            "the exponent of %s exceeds %d"
+                .formatted(Values.quote(parser.getText()), Notation.MAX_SCALE));
       }
-      Double rounded = exact.doubleValue();
-      return rounded.isInfinite() || exact.compareTo(new BigDecimal(Values.toText(rounded))) != 0
-          ? exact
-          : rounded;
+      return (parser.isExpectedNumberIntToken() ? integerConversion : fractionConversion)
+          .apply(exact);
     }
   }
 
   private final JsonConverter kafkaConverter = new JsonConverter();
-  private boolean usesSchemas;
-  private boolean hasEnvelope;
+
+  /** Null without schemas. */
+  private @Nullable SchemaReader schemaReader;
+
+  /** The JSON of {@code schema.content}, or null if each document has an envelope. */
+  private @Nullable Object fixedDefinition;
 
   @Override
   public String version() {
@@ -82,10 +89,19 @@ public final class ExactJsonConverter implements Converter, Versioned {
   public void configure(Map<String, ?> settings, boolean isKey) {
     Map<String, Object> typedSettings = new HashMap<>(settings);
     typedSettings.put(JsonConverterConfig.TYPE_CONFIG, isKey ? "key" : "value");
-    kafkaConverter.configure(typedSettings);
+    // Unlike in Kafka's converter, a null stays null by default.
+    typedSettings.putIfAbsent(JsonConverterConfig.REPLACE_NULL_WITH_DEFAULT_CONFIG, false);
     JsonConverterConfig config = new JsonConverterConfig(typedSettings);
-    usesSchemas = config.schemasEnabled();
-    hasEnvelope = config.schemaContent() == null;
+    byte[] schemaContent = config.schemaContent();
+    fixedDefinition = schemaContent == null ? null : parseJson(DECIMAL_JSON, schemaContent);
+    schemaReader =
+        config.schemasEnabled()
+            ? new SchemaReader(
+                config.replaceNullWithDefault(), /* ignoresUnknownFields= */ schemaContent != null)
+            : null;
+    // With false, Kafka's converter would refuse an absent required field that has a default.
+    typedSettings.put(JsonConverterConfig.REPLACE_NULL_WITH_DEFAULT_CONFIG, true);
+    kafkaConverter.configure(typedSettings);
   }
 
   @Override
@@ -98,69 +114,56 @@ public final class ExactJsonConverter implements Converter, Versioned {
     if (bytes == null) {
       return SchemaAndValue.NULL;
     }
-    Object document;
     try {
-      document = JSON.readValue(bytes);
+      return convertDocument(topic, bytes);
+    } catch (RuntimeException e) {
+      return new SchemaAndValue(null, new MalformedValue(e));
+    }
+  }
+
+  private SchemaAndValue convertDocument(String topic, byte[] bytes) {
+    if (schemaReader == null) {
+      return new SchemaAndValue(null, parseJson(SCHEMALESS_JSON, bytes));
+    }
+    Object document = parseJson(DECIMAL_JSON, bytes);
+    Schema schema = kafkaConverter.toConnectData(topic, bytes).schema();
+    if (schema == null) {
+      return new SchemaAndValue(
+          null, Values.getField(parseJson(SCHEMALESS_JSON, bytes), "payload"));
+    }
+    Object definition =
+        fixedDefinition != null ? fixedDefinition : Values.getField(document, "schema");
+    Object payload = fixedDefinition != null ? document : Values.getField(document, "payload");
+    return new SchemaAndValue(
+        schema, schemaReader.readValue(schema, definition, payload, "payload"));
+  }
+
+  private static @Nullable Object parseJson(ObjectReader reader, byte[] bytes) {
+    try {
+      return reader.readValue(bytes);
     } catch (IOException | NumberFormatException e) {
       String cause = e instanceof JsonProcessingException j ? j.getOriginalMessage() : e.toString();
       throw new DataException("the record is not valid JSON: " + cause, e);
     }
-    if (!usesSchemas) {
-      return new SchemaAndValue(null, document);
-    }
-    SchemaAndValue converted = kafkaConverter.toConnectData(topic, bytes);
-    Object payload = hasEnvelope ? Values.getField(document, "payload") : document;
-    if (converted.schema() == null) {
-      return new SchemaAndValue(null, payload);
-    }
-    checkValue(converted.schema(), payload, "payload");
-    return converted;
   }
 
-  /** Throws unless {@code schema} represents {@code value}. A floating-point type may round. */
-  private static void checkValue(Schema schema, @Nullable Object value, String path) {
-    if (value == null) {
-      return;
-    }
-    boolean isValid =
-        switch (schema.type()) {
-          case INT8 -> isInteger(value, Byte.MAX_VALUE);
-          case INT16 -> isInteger(value, Short.MAX_VALUE);
-          case INT32 -> isInteger(value, Integer.MAX_VALUE);
-          case INT64 -> isInteger(value, Long.MAX_VALUE);
-          case FLOAT32 -> value instanceof Number number && Float.isFinite(number.floatValue());
-          case FLOAT64 -> value instanceof Number number && Double.isFinite(number.doubleValue());
-          case BOOLEAN -> value instanceof Boolean;
-          case STRING -> value instanceof String;
-          case BYTES -> value instanceof String || Decimal.LOGICAL_NAME.equals(schema.name());
-          case ARRAY -> value instanceof List;
-          case MAP, STRUCT -> true; // JsonConverter has checked these.
-        };
-    if (!isValid) {
-      throw new DataException(
-          "%s is %s, which its type %s cannot hold"
-              .formatted(path, Values.quote(value), schema.type()));
-    }
-    if (schema.type() == Schema.Type.STRUCT) {
-      for (var field : schema.fields()) {
-        checkValue(field.schema(), Values.getField(value, field.name()), path + '.' + field.name());
-      }
-    } else if (value instanceof Map<?, ?> map) {
-      map.forEach((key, element) -> checkValue(schema.valueSchema(), element, path + '.' + key));
-    } else if (value instanceof List<?> elements) {
-      for (Object element : elements) {
-        if (schema.type() == Schema.Type.MAP && element instanceof List<?> entry) {
-          checkValue(schema.keySchema(), entry.get(0), path + "[]");
-          checkValue(schema.valueSchema(), entry.get(1), path + "[]");
-        } else {
-          checkValue(schema.valueSchema(), element, path + "[]");
-        }
-      }
-    }
+  @SuppressWarnings("unchecked") // Jackson stores a number in an untyped value without a cast.
+  private static ObjectReader createReader(NumberReader numberReader) {
+    Class<Object> numberClass = (Class<Object>) (Class<?>) Number.class;
+    return JsonMapper.builder()
+        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .addModule(new SimpleModule().addDeserializer(numberClass, numberReader))
+        .build()
+        .readerFor(Object.class);
   }
 
-  private static boolean isInteger(Object value, long maxValue) {
-    Long number = value instanceof Number ? Values.findLong(value) : null;
-    return number != null && number <= maxValue && number >= -maxValue - 1;
+  /** Yields Connect's {@code Double} if that is exact, or a {@link NumberText}. */
+  private static Object convertFraction(BigDecimal exact) {
+    Double rounded = exact.doubleValue();
+    return rounded.isInfinite()
+            || exact.compareTo(new BigDecimal(Notation.KEY.toText(rounded))) != 0
+        ? NumberText.wrapNumber(exact)
+        : rounded;
   }
 }

@@ -22,8 +22,18 @@ final class FailurePolicy implements WriteScheduler.FailureHandler {
   private static final Logger LOG = LoggerFactory.getLogger(FailurePolicy.class);
   private static final long RETRY_LOG_INTERVAL_NANOS = SECONDS.toNanos(10);
   private static final int MAX_REPORT_ATTEMPT_COUNT = 10;
+  private static final String EXPIRY_REMEDY =
+      "if it is a replay, it may have taken effect. To write such puts and deletes, set "
+          + SinkConfig.EXACTLY_ONCE
+          + "=false. To skip such records, set "
+          + SinkConfig.SKIP_EXPIRED
+          + "=true and errors.tolerance=all, with a dead-letter queue";
+  private static final String CONFLICT_NOTE =
+      "if this record is replayed after an upgrade or a change of the mapping, its first delivery"
+          + " has taken effect, so do not apply it again";
 
   private final boolean toleratesErrors;
+  private final boolean skipsExpired;
   private final boolean isTableFromContent;
   private final boolean hasDeadLetterQueue;
   private final @Nullable ErrantRecordReporter reporter;
@@ -33,10 +43,12 @@ final class FailurePolicy implements WriteScheduler.FailureHandler {
 
   FailurePolicy(
       boolean toleratesErrors,
+      boolean skipsExpired,
       boolean isTableFromContent,
       boolean hasDeadLetterQueue,
       @Nullable ErrantRecordReporter reporter) {
     this.toleratesErrors = toleratesErrors;
+    this.skipsExpired = skipsExpired;
     this.isTableFromContent = isTableFromContent;
     this.hasDeadLetterQueue = hasDeadLetterQueue;
     this.reporter = reporter;
@@ -53,7 +65,14 @@ final class FailurePolicy implements WriteScheduler.FailureHandler {
         };
     // After UNKNOWN, only another attempt can find the idempotency key of a saved write.
     if (isRecordInvalid && failure.getStatus() == WriteStatus.NOT_APPLIED) {
-      rejectRecord(record, code + ": " + failure.getMessage(), failure);
+      String reason = code + ": " + failure.getMessage();
+      if (code == ErrorCode.KEY_EXPIRED && !(skipsExpired && toleratesErrors)) {
+        // The sink's own delay expires a whole backlog of valid records.
+        throw new ConnectException(
+            describeRecord(record) + " failed with " + reason + "; " + EXPIRY_REMEDY, failure);
+      }
+      rejectRecord(
+          record, code == ErrorCode.KEY_CONFLICT ? reason + "; " + CONFLICT_NOTE : reason, failure);
       return false;
     }
     String message = describeRecord(record) + " failed with " + code + ": " + failure.getMessage();

@@ -4,8 +4,12 @@ import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.RowMutations;
 import io.rowshard.client.WriteResult;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.connect.runtime.InternalSinkRecord;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -16,17 +20,35 @@ final class PendingRecord {
 
   private static final int CELL_OVERHEAD_BYTES = 16;
 
+  /** Estimates the consumer's record and Connect's context, without their arrays' contents. */
+  private static final int SOURCE_OVERHEAD_BYTES = 256;
+
+  private static final int HEADER_OVERHEAD_BYTES = 96;
+
+  /** Has the original position, but no converted key, value or header. */
   final SinkRecord record;
+
   final Mutation mutation;
   final long sizeBytes;
 
   /** The latest write of {@link #mutation}. */
   @Nullable CompletableFuture<WriteResult> attempt;
 
-  PendingRecord(SinkRecord record, Mutation mutation) {
-    this.record = record;
+  /** Retains the bytes of {@code source} only if {@code isReportable}, for its dead letter. */
+  PendingRecord(SinkRecord source, Mutation mutation, boolean isReportable) {
     this.mutation = mutation;
-    sizeBytes = RECORD_OVERHEAD_BYTES + mutation.getRowKey().length + sumCellBytes(mutation);
+    String topic = source.originalTopic();
+    int partition = source.originalKafkaPartition();
+    record =
+        isReportable
+            ? source.newRecord(topic, partition, null, null, null, null, null, List.of())
+            : new SinkRecord(
+                topic, partition, null, null, null, null, source.originalKafkaOffset());
+    sizeBytes =
+        RECORD_OVERHEAD_BYTES
+            + mutation.getRowKey().length
+            + sumCellBytes(mutation)
+            + (isReportable ? sumSourceBytes(source) : 0);
   }
 
   TopicPartition getPartition() {
@@ -40,6 +62,23 @@ final class PendingRecord {
    */
   boolean canPipeline() {
     return mutation instanceof Increment || mutation.getIdempotencyKey() == null;
+  }
+
+  /**
+   * Connect's API does not state the size of the consumer's record, which a schema or a
+   * transformation can make far larger than the converted value.
+   */
+  private static long sumSourceBytes(SinkRecord record) {
+    ConsumerRecord<byte[], byte[]> source = ((InternalSinkRecord) record).context().original();
+    long byteCount = SOURCE_OVERHEAD_BYTES + getLength(source.key()) + getLength(source.value());
+    for (Header header : source.headers()) {
+      byteCount += HEADER_OVERHEAD_BYTES + header.key().length() + getLength(header.value());
+    }
+    return byteCount;
+  }
+
+  private static long getLength(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : bytes.length;
   }
 
   private static long sumCellBytes(Mutation mutation) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.errors.DataException;
@@ -32,11 +33,13 @@ final class RecordMapper {
   private static final String NEEDS_EXACTLY_ONCE =
       "an increment or append needs " + SinkConfig.EXACTLY_ONCE + "=true";
 
+  private final Set<String> decodedParts;
   private final Template table;
   private final Template operation;
   private final @Nullable Operation constantOperation;
   private final Template rowKey;
   private final Map<String, Template> columns = new LinkedHashMap<>();
+  private final Template wholeValue;
   private final List<String> deletedColumns;
   private final @Nullable Template timestamp;
   private final String tombstones;
@@ -46,6 +49,8 @@ final class RecordMapper {
 
   /** Throws a {@link ConfigException} that names an invalid setting. */
   RecordMapper(SinkConfig config) {
+    decodedParts = ConverterCheck.findDecodedParts(config.originals());
+    wholeValue = new Template(SinkConfig.COLUMNS, "${value}", Notation.CELL, decodedParts);
     table = parseTemplate(config, SinkConfig.TABLE);
     operation = parseTemplate(config, SinkConfig.OPERATION);
     constantOperation = findOperation(operation.getText());
@@ -77,11 +82,13 @@ final class RecordMapper {
    * @throws DataException if the record is malformed
    */
   @Nullable Mutation mapRecord(SinkRecord record) {
+    MalformedValue.checkAbsent(record.key());
+    MalformedValue.checkAbsent(record.value());
     Operation type = getOperation(record);
     if (type == null) {
       return null;
     }
-    String tableName = Values.toText(table.getValue(record));
+    String tableName = Notation.KEY.toText(table.getValue(record));
     byte[] key = getKey(rowKey, record);
     Mutation mutation =
         switch (type) {
@@ -96,12 +103,18 @@ final class RecordMapper {
             forEachCell(
                 record,
                 type,
-                (name, value) -> increment.add(name, Values.toLong(value, "the delta of " + name)));
+                (name, value) ->
+                    increment.add(
+                        Notation.CELL.toBytes(name), Values.toLong(value, "the delta of " + name)));
             yield increment;
           }
           case APPEND -> {
             Append append = new Append(tableName, key);
-            forEachCell(record, type, (name, value) -> append.add(name, Values.toBytes(value)));
+            forEachCell(
+                record,
+                type,
+                (name, value) ->
+                    append.add(Notation.CELL.toBytes(name), Notation.CELL.toBytes(value)));
             yield append;
           }
         };
@@ -130,7 +143,7 @@ final class RecordMapper {
       return constantOperation;
     }
     Object name = operation.getValue(record);
-    Operation type = findOperation(Values.toText(name));
+    Operation type = findOperation(Notation.CELL.toText(name));
     if (type == null) {
       throw new DataException(operation + " is " + Values.quote(name) + "; " + EXPECTED_OPERATIONS);
     }
@@ -138,7 +151,10 @@ final class RecordMapper {
   }
 
   private Put createPut(SinkRecord record, Put put) {
-    forEachCell(record, Operation.PUT, (name, value) -> put.add(name, Values.toBytes(value)));
+    forEachCell(
+        record,
+        Operation.PUT,
+        (name, value) -> put.add(Notation.CELL.toBytes(name), Notation.CELL.toBytes(value)));
     return timestamp == null ? put : put.timestamp(timestamp.getEpochMillis(record));
   }
 
@@ -157,7 +173,7 @@ final class RecordMapper {
                   name,
                   type == Operation.PUT ? template.findValue(record) : template.getValue(record)));
     } else if (Values.hasFields(record.value())) {
-      Values.forEachField(record.value(), nullSkippingAction);
+      Notation.CELL.getFields(wholeValue.getValue(record)).forEach(nullSkippingAction);
     } else {
       throw new DataException(
           "the record's value is a %s without fields; check value.converter, or set %s=COLUMN=${value}"
@@ -183,7 +199,7 @@ final class RecordMapper {
   }
 
   private static byte[] getKey(Template template, SinkRecord record) {
-    byte[] key = Values.toBytes(template.getValue(record));
+    byte[] key = Notation.KEY.toBytes(template.getValue(record));
     if (key.length == 0) {
       throw new DataException(template + " is empty");
     }
@@ -198,7 +214,8 @@ final class RecordMapper {
     }
     String text =
         separatorIndex < 0 ? "${value." + name + "}" : entry.substring(separatorIndex + 1).strip();
-    if (columns.put(name, new Template(SinkConfig.COLUMNS, text)) != null) {
+    if (columns.put(name, new Template(SinkConfig.COLUMNS, text, Notation.CELL, decodedParts))
+        != null) {
       throw new ConfigException(SinkConfig.COLUMNS, entry, "the column is listed twice");
     }
   }
@@ -267,7 +284,7 @@ final class RecordMapper {
     return Enums.getIfPresent(Operation.class, Ascii.toUpperCase(name)).orNull();
   }
 
-  private static Template parseTemplate(SinkConfig config, String setting) {
-    return new Template(setting, config.getString(setting));
+  private Template parseTemplate(SinkConfig config, String setting) {
+    return new Template(setting, config.getString(setting), Notation.KEY, decodedParts);
   }
 }

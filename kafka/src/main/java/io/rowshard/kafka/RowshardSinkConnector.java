@@ -40,6 +40,7 @@ public final class RowshardSinkConnector extends SinkConnector {
   @Override
   public void start(Map<String, String> properties) {
     ConverterCheck.checkConverters(properties);
+    var unused = new SinkConfig(properties);
     this.properties = properties;
   }
 

@@ -2,29 +2,32 @@ package io.rowshard.kafka;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.rowshard.client.FlushException;
 import io.rowshard.client.Mutation;
-import io.rowshard.client.RowWriter;
-import io.rowshard.client.RowshardClient;
 import io.rowshard.client.WriteResult;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.DataException;
-import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes the records of its partitions, and commits an offset once all before it are finished. */
+/**
+ * Writes the records of its partitions, and commits an offset once all before it are finished.
+ *
+ * <p>It accepts every batch, so each delivered record is finished or pending here. Connect would
+ * keep a refused batch, or its offsets, across a rebalance.
+ */
 @SuppressWarnings("NullAway.Init") // Connect calls start before any method but stop.
 public final class RowshardSinkTask extends SinkTask {
   private static final Logger LOG = LoggerFactory.getLogger(RowshardSinkTask.class);
@@ -35,20 +38,37 @@ public final class RowshardSinkTask extends SinkTask {
   /** Connect calls {@link #put} at least this often while records are pending. */
   private static final long POLL_TIMEOUT_MILLIS = 1;
 
+  /** Bounds the pause of the partitions after a rebalance, which only {@link #put} can end. */
+  private static final long IDLE_POLL_TIMEOUT_MILLIS = 100;
+
   /** Starts its thread at the first wait. */
   private final ExecutorService standbyExecutor = Executors.newSingleThreadExecutor();
 
-  private @Nullable RowshardClient client;
-  private RowWriter writer;
+  private final Function<SinkConfig, MutationWriter> writerFactory;
+  private final LongSupplier nanoClock;
+
+  private PartitionControl partitionControl;
+  private MutationWriter writer;
   private RecordMapper mapper;
   private FailurePolicy failurePolicy;
   private WriteScheduler scheduler;
   private @Nullable StandbyOffsets standbyOffsets;
   private long bufferBytes;
+  private boolean isBufferFull;
+  private boolean hasReporter;
   private boolean hasRetainedFailures;
 
   /** Ends all commits. Only an exception from {@link #put} stops a task, so that throws it. */
   private @Nullable RuntimeException fatalFailure;
+
+  public RowshardSinkTask() {
+    this(ClientWriter::new, System::nanoTime);
+  }
+
+  RowshardSinkTask(Function<SinkConfig, MutationWriter> writerFactory, LongSupplier nanoClock) {
+    this.writerFactory = writerFactory;
+    this.nanoClock = nanoClock;
+  }
 
   @Override
   public String version() {
@@ -59,26 +79,39 @@ public final class RowshardSinkTask extends SinkTask {
   public void start(Map<String, String> properties) {
     SinkConfig config = new SinkConfig(properties);
     bufferBytes = config.getLong(SinkConfig.BUFFER_BYTES);
+    partitionControl = new PartitionControl(context);
     mapper = new RecordMapper(config);
+    ErrantRecordReporter reporter = context.errantRecordReporter();
+    hasReporter = reporter != null && config.toleratesErrors();
     failurePolicy =
         new FailurePolicy(
             config.toleratesErrors(),
+            config.getBoolean(SinkConfig.SKIP_EXPIRED),
             mapper.getTable().usesSource(Template.Source.CONTENT),
             config.hasDeadLetterQueue(),
-            context.errantRecordReporter());
-    client = RowshardClient.connect(config.createClientBuilder().build());
-    writer = client.createWriter();
+            reporter);
+    writer = writerFactory.apply(config);
     if (config.getBoolean(SinkConfig.AWAIT_STANDBY)) {
-      standbyOffsets = new StandbyOffsets(client::waitUntilStandbyApplied, standbyExecutor);
+      standbyOffsets = new StandbyOffsets(writer::waitUntilStandbyApplied, standbyExecutor);
     }
     scheduler =
         new WriteScheduler(
-            this::startWrite,
+            // A task that stops instead can apply the record after its row is repaired.
+            config.toleratesErrors()
+                ? new RejectionRecorder(this::startWrite)::startWrite
+                : this::startWrite,
             (record, failure) -> {
               hasRetainedFailures = true;
               return failurePolicy.handleFailure(record, failure);
             },
-            System::nanoTime);
+            nanoClock);
+    requestPoll();
+  }
+
+  @Override
+  public void open(Collection<TopicPartition> partitions) {
+    partitionControl.openPartitions(partitions);
+    partitionControl.updatePause(isBufferFull);
   }
 
   @Override
@@ -86,12 +119,10 @@ public final class RowshardSinkTask extends SinkTask {
     if (fatalFailure != null) {
       throw fatalFailure;
     }
-    boolean isAccepted;
     try {
-      isAccepted = scheduler.awaitPendingBytes(bufferBytes, MAX_WAIT_NANOS);
-      if (isAccepted) {
-        records.forEach(this::addRecord);
-      }
+      partitionControl.startBatch(records);
+      records.forEach(this::addRecord);
+      applyBackpressure();
     } catch (RuntimeException e) {
       fatalFailure = e;
       throw e;
@@ -100,32 +131,61 @@ public final class RowshardSinkTask extends SinkTask {
       flushWriter();
     }
     requestPoll();
-    if (!isAccepted && !records.isEmpty()) {
-      // Connect pauses the partitions, stays in the consumer group, and delivers records again.
-      throw new RetriableException(
-          "pending_bytes=%d exceeds %s=%d, so the task waits for Rowshard"
-              .formatted(scheduler.getPendingBytes(), SinkConfig.BUFFER_BYTES, bufferBytes));
-    }
   }
 
   @Override
   public Map<TopicPartition, OffsetAndMetadata> preCommit(
       Map<TopicPartition, OffsetAndMetadata> currentOffsets) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = Map.of();
     if (fatalFailure == null) {
       try {
         flushWriter();
         scheduler.awaitPendingBytes(0, MAX_WAIT_NANOS);
         // Connect awaits only the reports from before this call.
         failurePolicy.awaitReports();
+        offsets = computeCommittableOffsets(currentOffsets);
       } catch (RuntimeException e) {
         fatalFailure = e;
       }
     }
     requestPoll();
-    if (fatalFailure != null) {
-      return Map.of();
+    return offsets;
+  }
+
+  @Override
+  public void close(Collection<TopicPartition> partitions) {
+    scheduler.removePartitions(partitions);
+    if (standbyOffsets != null) {
+      standbyOffsets.removePartitions(partitions);
     }
+    partitionControl.closePartitions(partitions);
+  }
+
+  @Override
+  public void stop() {
+    standbyExecutor.shutdownNow();
+    if (writer != null) {
+      writer.close();
+    }
+  }
+
+  private void applyBackpressure() {
+    boolean wasBufferFull = isBufferFull;
+    isBufferFull = !scheduler.awaitPendingBytes(bufferBytes, MAX_WAIT_NANOS);
+    if (isBufferFull && !wasBufferFull) {
+      LOG.warn(
+          "pending_bytes={} exceeds {}={}, so the task waits for Rowshard",
+          scheduler.getPendingBytes(),
+          SinkConfig.BUFFER_BYTES,
+          bufferBytes);
+    }
+    partitionControl.updatePause(isBufferFull);
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> computeCommittableOffsets(
+      Map<TopicPartition, OffsetAndMetadata> currentOffsets) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(currentOffsets);
+    offsets.keySet().removeIf(partition -> !partitionControl.isOpen(partition));
     scheduler
         .findFirstPendingOffsets()
         .forEach(
@@ -137,30 +197,9 @@ public final class RowshardSinkTask extends SinkTask {
     return standbyOffsets == null ? offsets : standbyOffsets.confirmOffsets(offsets);
   }
 
-  @Override
-  public void close(Collection<TopicPartition> partitions) {
-    scheduler.removePartitions(partitions);
-    if (standbyOffsets != null) {
-      standbyOffsets.removePartitions(partitions);
-    }
-  }
-
-  @Override
-  public void stop() {
-    standbyExecutor.shutdownNow();
-    if (client == null) {
-      return;
-    }
-    try {
-      client.close(Duration.ZERO);
-    } catch (FlushException e) {
-      LOG.debug("Stopped with failed or pending writes, whose offsets are not committed", e);
-    }
-  }
-
   private CompletableFuture<WriteResult> startWrite(Mutation mutation) {
     StandbyOffsets offsets = standbyOffsets;
-    CompletableFuture<WriteResult> write = writer.tryWrite(mutation);
+    CompletableFuture<WriteResult> write = writer.startWrite(mutation);
     return offsets == null
         ? write
         : write.thenApply(
@@ -179,27 +218,17 @@ public final class RowshardSinkTask extends SinkTask {
       return;
     }
     if (mutation != null) {
-      scheduler.addRecord(record, mutation);
+      scheduler.addRecord(new PendingRecord(record, mutation, hasReporter));
     }
   }
 
   private void requestPoll() {
-    if (scheduler.getPendingBytes() > 0 || fatalFailure != null) {
-      context.timeout(POLL_TIMEOUT_MILLIS);
-    }
+    boolean isIdle = scheduler.getPendingBytes() == 0 && fatalFailure == null;
+    context.timeout(isIdle ? IDLE_POLL_TIMEOUT_MILLIS : POLL_TIMEOUT_MILLIS);
   }
 
-  /** Sends the buffered writes, and releases their failures, which the scheduler has as futures. */
   private void flushWriter() {
     hasRetainedFailures = false;
-    var unused =
-        writer
-            .flushAsync()
-            .whenComplete(
-                (result, thrown) -> {
-                  if (thrown instanceof FlushException report) {
-                    writer.dismissFailures(report);
-                  }
-                });
+    writer.flushWrites();
   }
 }

@@ -27,6 +27,7 @@ final class SinkConfig extends AbstractConfig {
   static final String TIMESTAMP = "rowshard.timestamp";
   static final String TOMBSTONES = "rowshard.tombstones";
   static final String EXACTLY_ONCE = "rowshard.exactly.once";
+  static final String SKIP_EXPIRED = "rowshard.skip.expired";
   static final String AWAIT_STANDBY = "rowshard.await.standby";
   static final String IDEMPOTENCY_KEY = "rowshard.idempotency.key";
   static final String EVENT_TIME = "rowshard.event.time";
@@ -37,11 +38,22 @@ final class SinkConfig extends AbstractConfig {
   static final String DEFAULT_IDEMPOTENCY_KEY = "${position}";
   static final String DEFAULT_EVENT_TIME = "${timestamp}";
 
+  private static final String ISOLATION_LEVEL = "consumer.override.isolation.level";
+
   /** Holds a mutation of the maximum size. */
   private static final long MIN_CLIENT_BUFFER_BYTES = 32 << 20;
 
   SinkConfig(Map<String, String> properties) {
     super(createDefinition(), properties, /* doLog= */ false);
+    // A task can neither read nor change its worker's default, which is read_uncommitted.
+    String isolationLevel = String.valueOf(properties.get(ISOLATION_LEVEL)).strip();
+    if (getBoolean(EXACTLY_ONCE) && !isolationLevel.equals("read_committed")) {
+      throw new ConfigException(
+          ISOLATION_LEVEL,
+          isolationLevel,
+          "set it to read_committed on the connector, because the records of aborted transactions"
+              + " would otherwise take effect");
+    }
   }
 
   static ConfigDef createDefinition() {
@@ -93,6 +105,14 @@ final class SinkConfig extends AbstractConfig {
             true,
             MEDIUM,
             "False writes puts and deletes without idempotency keys, so a replay repeats them.")
+        // Off because a long outage expires every record of the backlog; see
+        // journal/design/interfaces/kafka-sink.md. Turn it on to pass records that are too old.
+        .define(
+            SKIP_EXPIRED,
+            ConfigDef.Type.BOOLEAN,
+            false,
+            LOW,
+            "True treats a record with KEY_EXPIRED as invalid, so errors.tolerance=all skips it.")
         // Off because it needs a standby. With one, it makes the loss of a site lose no record; see
         // journal/design/interfaces/standby.md.
         .define(
@@ -133,7 +153,7 @@ final class SinkConfig extends AbstractConfig {
             32L << 20,
             Range.between(1024L, 1L << 40),
             LOW,
-            "The size of a task's unsaved mutations at which it stops consuming.");
+            "The size of a task's unsaved records at which it stops consuming.");
   }
 
   /** Returns whether Connect's {@code errors.tolerance} permits skipping a record. */

@@ -1,5 +1,6 @@
 package io.rowshard.kafka;
 
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +48,10 @@ final class StandbyOffsets {
     writtenTables.add(table);
   }
 
-  /** Starts to wait for {@code savedOffsets} unless a wait runs, and returns the confirmed ones. */
+  /**
+   * Starts to wait for {@code savedOffsets} unless a wait runs, and returns the confirmed ones.
+   * Throws if a written table has been replaced, because only a new task reads its records again.
+   */
   Map<TopicPartition, OffsetAndMetadata> confirmOffsets(
       Map<TopicPartition, OffsetAndMetadata> savedOffsets) {
     if (confirmation.isDone()) {
@@ -68,6 +73,13 @@ final class StandbyOffsets {
       tables.forEach(standbyWaiter);
       return true;
     } catch (RowshardException e) {
+      if (e.getCode() == ErrorCode.TABLE_NOT_FOUND) {
+        throw new ConnectException(
+            "a table may lack records that this task has written; restart the task, which reads"
+                + " them again from its committed offsets: "
+                + e.getMessage(),
+            e);
+      }
       LOG.warn(
           "No offset is committed, because {}=true: {}", SinkConfig.AWAIT_STANDBY, e.getMessage());
       writtenTables.addAll(tables);

@@ -31,11 +31,19 @@ final class Template {
   private final String setting;
   private final String text;
   private final String description;
+  private final Notation notation;
+  private final Set<String> decodedParts;
   private final List<Segment> segments = new ArrayList<>();
   private final Set<Source> sources = EnumSet.noneOf(Source.class);
 
-  /** Parses {@code text}. A {@link ConfigException} names {@code setting}. */
-  Template(String setting, String text) {
+  /**
+   * Parses {@code text}. A {@link ConfigException} names {@code setting}.
+   *
+   * @param decodedParts those of "key", "value" and "header" that a {@code StringConverter} reads
+   */
+  Template(String setting, String text, Notation notation, Set<String> decodedParts) {
+    this.notation = notation;
+    this.decodedParts = decodedParts;
     this.setting = setting;
     this.text = text;
     description = setting + "=" + text;
@@ -93,7 +101,7 @@ final class Template {
       if (value == null) {
         return null;
       }
-      parts[i] = Values.toBytes(value);
+      parts[i] = notation.toBytes(value);
     }
     return Bytes.concat(parts);
   }
@@ -142,10 +150,12 @@ final class Template {
     sources.add(Source.CONTENT);
     if (name.startsWith(HEADER_PREFIX) && name.length() > HEADER_PREFIX.length()) {
       String headerName = name.substring(HEADER_PREFIX.length());
-      return record -> {
-        Header header = record.headers().lastWithName(headerName);
-        return header == null ? null : header.value();
-      };
+      return checkDecoding(
+          "header",
+          record -> {
+            Header header = record.headers().lastWithName(headerName);
+            return header == null ? null : header.value();
+          });
     }
     boolean isKey = path.get(0).equals("key");
     if (!(isKey || path.get(0).equals("value")) || path.contains("")) {
@@ -155,13 +165,38 @@ final class Template {
           "${%s} is unknown; expected ${key}, ${key.FIELD}, ${value}, ${value.FIELD}, ${header.NAME}, ${topic}, ${timestamp} or ${position}"
               .formatted(name));
     }
+    Function<SinkRecord, @Nullable Object> reader = isKey ? SinkRecord::key : SinkRecord::value;
+    String fieldPath = String.join(".", path.subList(1, path.size()));
+    return checkDecoding(
+        path.get(0),
+        fieldPath.isEmpty()
+            ? reader
+            : record -> Values.findNestedField(reader.apply(record), fieldPath));
+  }
+
+  /** {@code StringConverter} replaces bytes that are not text, so distinct values become equal. */
+  private Function<SinkRecord, @Nullable Object> checkDecoding(
+      String part, Function<SinkRecord, @Nullable Object> reader) {
+    if (!decodedParts.contains(part)) {
+      return reader;
+    }
     return record -> {
-      Object value = isKey ? record.key() : record.value();
-      for (int i = 1; i < path.size(); i++) {
-        value = Values.getField(value, path.get(i));
+      Object value = reader.apply(record);
+      if (hasReplacementCharacter(value)) {
+        throw new DataException(
+            "%s: the record's %s has U+FFFD, by which StringConverter replaces bytes that are not text; set %s.converter=%s"
+                .formatted(this, part, part, ConverterCheck.BYTE_ARRAY_CONVERTER));
       }
       return value;
     };
+  }
+
+  private static boolean hasReplacementCharacter(@Nullable Object value) {
+    if (value != null && Values.hasFields(value)) { // A transformation has wrapped the text.
+      return Notation.CELL.getFields(value).values().stream()
+          .anyMatch(Template::hasReplacementCharacter);
+    }
+    return value instanceof String text && text.indexOf('\uFFFD') >= 0;
   }
 
   /**

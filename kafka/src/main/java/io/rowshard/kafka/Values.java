@@ -1,39 +1,24 @@
 package io.rowshard.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.io.NumberOutput;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
-import java.io.IOException;
-import java.io.StringWriter;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import java.util.Base64;
-import java.util.Collection;
 import java.util.Date;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import org.apache.kafka.connect.data.Field;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Converts Connect's values, with or without a schema. Each result depends on the value alone, not
- * on the JVM or a map's order, because a replay must produce the same mutation.
- */
+/** Reads the fields, integers and times of Connect's values, with or without a schema. */
 final class Values {
-  private static final JsonFactory JSON = new JsonFactory();
   private static final int MAX_QUOTED_LENGTH = 64;
 
   /** From this magnitude on, a double may be the rounded form of another integer. */
   private static final double INEXACT_DOUBLE = 0x1p53;
+
+  private static final double INEXACT_FLOAT = 0x1p24;
 
   private Values() {}
 
@@ -49,43 +34,27 @@ final class Values {
     return container instanceof Map<?, ?> map ? map.get(name) : null;
   }
 
-  static void forEachField(Object container, BiConsumer<String, @Nullable Object> action) {
-    if (container instanceof Struct struct) {
-      for (Field field : struct.schema().fields()) {
-        action.accept(field.name(), struct.getWithoutDefault(field.name()));
+  /**
+   * Returns the value at {@code path}, or null. Each dot separates two names or is a part of one.
+   *
+   * @throws DataException if {@code path} has several values
+   */
+  static @Nullable Object findNestedField(@Nullable Object container, String path) {
+    if (!hasFields(container)) {
+      return null;
+    }
+    Object value = getField(container, path);
+    for (int index = path.indexOf('.'); index >= 0; index = path.indexOf('.', index + 1)) {
+      Object nested =
+          findNestedField(getField(container, path.substring(0, index)), path.substring(index + 1));
+      if (nested != null && value != null) {
+        throw new DataException(
+            "%s is ambiguous: it names a nested field and a field with a dot"
+                .formatted(quote(path)));
       }
-    } else {
-      ((Map<?, ?>) container).forEach((name, value) -> action.accept(String.valueOf(name), value));
+      value = nested != null ? nested : value;
     }
-  }
-
-  static byte[] toBytes(Object value) {
-    if (value instanceof byte[] bytes) {
-      return bytes;
-    }
-    if (value instanceof ByteBuffer buffer) {
-      byte[] bytes = new byte[buffer.remaining()];
-      buffer.get(buffer.position(), bytes);
-      return bytes;
-    }
-    return toText(value).getBytes(UTF_8);
-  }
-
-  static String toText(Object value) {
-    if (value instanceof String text) {
-      return text;
-    } else if (value instanceof byte[] || value instanceof ByteBuffer) {
-      return new String(toBytes(value), UTF_8);
-    } else if (value instanceof Double number) {
-      return NumberOutput.toString(number.doubleValue(), /* useFastWriter= */ true);
-    } else if (value instanceof Float number) {
-      return NumberOutput.toString(number.floatValue(), /* useFastWriter= */ true);
-    } else if (value instanceof BigDecimal number) {
-      return number.toPlainString();
-    } else if (value instanceof Date date) {
-      return date.toInstant().toString();
-    }
-    return hasFields(value) || value instanceof Collection ? formatJson(value) : value.toString();
+    return value;
   }
 
   /** Returns {@code value} as an integer, or throws an error that names {@code source}. */
@@ -106,7 +75,7 @@ final class Values {
     try {
       return millis != null
           ? millis
-          : OffsetDateTime.parse(toText(value)).toInstant().toEpochMilli();
+          : OffsetDateTime.parse(Notation.CELL.toText(value)).toInstant().toEpochMilli();
     } catch (DateTimeParseException | ArithmeticException e) {
       throw new DataException(
           "%s is %s, neither epoch milliseconds nor a time like 2027-01-08T12:00:00Z"
@@ -115,61 +84,29 @@ final class Values {
   }
 
   static String quote(Object value) {
-    return "'" + Ascii.truncate(toText(value), MAX_QUOTED_LENGTH, "...") + "'";
+    return "'" + Ascii.truncate(Notation.CELL.toText(value), MAX_QUOTED_LENGTH, "...") + "'";
   }
 
   /** Returns null unless {@code value} is an exact 64-bit integer. */
-  static @Nullable Long findLong(Object value) {
+  static @Nullable Long findLong(Object wrappedValue) {
+    Object value = NumberText.unwrapNumber(wrappedValue);
     if (value instanceof Long || value instanceof Integer) {
       return ((Number) value).longValue();
     }
     if (value instanceof Double || value instanceof Float) {
       double number = ((Number) value).doubleValue();
-      return number == Math.rint(number) && Math.abs(number) < INEXACT_DOUBLE
+      double limit = value instanceof Float ? INEXACT_FLOAT : INEXACT_DOUBLE;
+      return number == Math.rint(number) && Math.abs(number) < limit
           ? Long.valueOf((long) number)
           : null;
     }
-    return Longs.tryParse(
-        toText(value instanceof BigDecimal number ? number.stripTrailingZeros() : value));
-  }
-
-  private static String formatJson(Object value) {
-    StringWriter text = new StringWriter();
-    try (JsonGenerator generator = JSON.createGenerator(text)) {
-      writeJson(generator, value);
-    } catch (IOException e) {
-      throw new DataException("a value cannot be written as JSON: " + e.getMessage(), e);
-    }
-    return text.toString();
-  }
-
-  private static void writeJson(JsonGenerator generator, @Nullable Object value)
-      throws IOException {
-    if (value == null) {
-      generator.writeNull();
-    } else if (hasFields(value)) {
-      Map<String, @Nullable Object> fields = new TreeMap<>();
-      forEachField(value, fields::put);
-      generator.writeStartObject();
-      for (Map.Entry<String, @Nullable Object> field : fields.entrySet()) {
-        generator.writeFieldName(field.getKey());
-        writeJson(generator, field.getValue());
+    if (value instanceof BigDecimal number) {
+      try {
+        return number.longValueExact();
+      } catch (ArithmeticException e) {
+        return null;
       }
-      generator.writeEndObject();
-    } else if (value instanceof Collection<?> elements) {
-      generator.writeStartArray();
-      for (Object element : elements) {
-        writeJson(generator, element);
-      }
-      generator.writeEndArray();
-    } else if (value instanceof byte[] || value instanceof ByteBuffer) {
-      generator.writeString(Base64.getEncoder().encodeToString(toBytes(value)));
-    } else if (value instanceof Boolean
-        || value instanceof BigDecimal
-        || (value instanceof Number number && Double.isFinite(number.doubleValue()))) {
-      generator.writeRawValue(toText(value));
-    } else {
-      generator.writeString(toText(value));
     }
+    return Longs.tryParse(Notation.CELL.toText(value));
   }
 }

@@ -108,9 +108,8 @@ final class WriteScheduler {
     this.nanoClock = nanoClock;
   }
 
-  void addRecord(SinkRecord record, Mutation mutation) {
-    RowQueue row = rows.computeIfAbsent(new RowId(mutation), RowQueue::new);
-    PendingRecord pending = new PendingRecord(record, mutation);
+  void addRecord(PendingRecord pending) {
+    RowQueue row = rows.computeIfAbsent(new RowId(pending.mutation), RowQueue::new);
     pendingBytes += pending.sizeBytes;
     row.unsent.add(pending);
     sendRecords(row);
@@ -227,7 +226,11 @@ final class WriteScheduler {
   }
 
   private static WriteException getFailure(CompletableFuture<WriteResult> failedAttempt) {
-    Throwable thrown = failedAttempt.handle((result, failure) -> failure).join();
+    return unwrapFailure(failedAttempt.handle((result, failure) -> failure).join());
+  }
+
+  /** Returns the failure with which a write's future, or a stage of it, has completed. */
+  static WriteException unwrapFailure(Throwable thrown) {
     Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
     if (cause instanceof WriteException failure) {
       return failure;

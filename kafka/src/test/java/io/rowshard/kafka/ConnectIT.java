@@ -232,6 +232,7 @@ final class ConnectIT {
     createBillingConnector(
         topic,
         "errors.tolerance=all",
+        "rowshard.skip.expired=true",
         "errors.deadletterqueue.topic.name=rejected",
         "errors.deadletterqueue.context.headers.enable=true");
     long nowMillis = System.currentTimeMillis();
@@ -263,6 +264,32 @@ final class ConnectIT {
     assertThat(errorsByOffset.get("9")).contains("cents is '18446744073709551621'");
     assertThat(errorsByOffset.get("10")).contains("cents is '1.00000000000000000001'");
     assertThat(errorsByOffset.get("11")).contains("Duplicate field 'cents'");
+  }
+
+  @Test
+  void deadLetterHasNoEffectInAReplay() throws Exception {
+    String topic = "replayed";
+    createTopicAndTable(topic, 1);
+    connect.createTopic("replayed-rejected", 1);
+    createBillingConnector(
+        topic,
+        "errors.tolerance=all",
+        "errors.deadletterqueue.topic.name=replayed-rejected",
+        "errors.deadletterqueue.context.headers.enable=true");
+    long nowMillis = System.currentTimeMillis();
+    sendEvent(topic, "a", 1, nowMillis, "" + Long.MAX_VALUE);
+    sendEvent(topic, "a", 2, nowMillis, "100");
+    sendEvent(topic, "a", 3, nowMillis, "" + (7 - Long.MAX_VALUE));
+    waitUntil("all offsets are committed", () -> connect.sumCommittedOffsets(topic) == 3);
+    assertThat(readDeadLetters("replayed-rejected").get("1")).contains("overflow");
+
+    resetOffsets(topic);
+    connect.sendCommand("PUT", "/connectors/" + topic + "/resume", Map.of());
+    waitUntil("the replay is committed", () -> connect.sumCommittedOffsets(topic) == 3);
+
+    assertThat(getRow(topic, "a").getLong("cents")).isEqualTo(7);
+    assertThat(readDeadLetters("replayed-rejected")).containsOnlyKeys("1");
+    assertThat(readDeadLetters("replayed-rejected").get("1")).contains("an earlier delivery");
   }
 
   @Test
@@ -356,6 +383,7 @@ final class ConnectIT {
         "rowshard.bootstrap.servers=localhost | configuration rowshard.bootstrap.servers",
         "rowshard.tls.directory=target/absent | rowshard.tls.directory: cannot load the TLS files",
         "rowshard.delete.columns=a,,b | a name is empty",
+        "consumer.override.isolation.level=read_uncommitted | set it to read_committed",
         "value.converter=JsonConverter | truncates large integers",
         "rowshard.row.key=${header.id} | header.converter: set it on the connector"
       })

@@ -44,8 +44,9 @@ final class ExactJsonConverterTest {
       Object row = convertExactly(SCHEMALESS, "{'a':{'b':" + expected + "}}");
 
       Object number = Values.getField(Values.getField(row, "a"), "b");
-      assertThat(new BigDecimal(Values.toText(number))).isEqualByComparingTo(expected);
-      assertThat(Values.toText(row)).isEqualTo("{\"a\":{\"b\":" + Values.toText(number) + "}}");
+      assertThat(new BigDecimal(Notation.CELL.toText(number))).isEqualByComparingTo(expected);
+      assertThat(Notation.CELL.toText(row))
+          .isEqualTo("{\"a\":{\"b\":" + Notation.CELL.toText(number) + "}}");
     }
   }
 
@@ -120,7 +121,9 @@ final class ExactJsonConverterTest {
             random.nextBoolean() ? (byte) random.nextInt() : document[random.nextInt(20)];
       }
 
-      Throwable thrown = catchThrowable(() -> converter.toConnectData("t", damaged));
+      Throwable thrown =
+          catchThrowable(
+              () -> MalformedValue.checkAbsent(converter.toConnectData("t", damaged).value()));
 
       assertThat(thrown == null || thrown instanceof DataException).as("%s", thrown).isTrue();
     }
@@ -131,7 +134,9 @@ final class ExactJsonConverterTest {
   }
 
   private static Object convertExactly(Map<String, String> settings, String text) {
-    return convertText(new ExactJsonConverter(), settings, text);
+    Object value = convertText(new ExactJsonConverter(), settings, text);
+    MalformedValue.checkAbsent(value);
+    return value;
   }
 
   private static Object convertText(

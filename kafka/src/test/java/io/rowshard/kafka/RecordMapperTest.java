@@ -64,7 +64,12 @@ final class RecordMapperTest {
     assertThat(compound.getIdempotencyKey()).asString(UTF_8).isEqualTo("events/2/42/1000");
     assertThat(compound.getEventTimeMillis()).isEqualTo(1000);
     assertThat(getCells(compound.getMutations().get(0)))
-        .isEqualTo(Map.of("speed", "80", "gps", "{\"a\":\"AQ==\",\"b\":[2.0E23,null,true]}"));
+        .isEqualTo(
+            Map.of(
+                "speed",
+                "80",
+                "gps",
+                "{\"a\":\"AQ==\",\"b\":[200000000000000000000000.0,null,true]}"));
   }
 
   @Test

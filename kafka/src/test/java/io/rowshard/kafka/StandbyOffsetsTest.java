@@ -1,6 +1,7 @@
 package io.rowshard.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.RowshardException;
@@ -59,7 +60,20 @@ final class StandbyOffsetsTest {
     assertThat(offsets.confirmOffsets(createOffsets(1))).isEmpty();
   }
 
+  @Test
+  void failsIfAWrittenTableWasReplaced() {
+    offsets.recordWrite("replaced");
+    assertThat(offsets.confirmOffsets(createOffsets(5))).isEmpty();
+    waits.remove().run();
+
+    assertThatThrownBy(() -> offsets.confirmOffsets(createOffsets(5)))
+        .hasMessageContaining("restart the task");
+  }
+
   private void awaitStandby(String table) {
+    if (table.equals("replaced")) {
+      throw new RowshardException(ErrorCode.TABLE_NOT_FOUND, "a rejoin has replaced the table");
+    }
     if (isStandbyDown) {
       throw new RowshardException(ErrorCode.TIMEOUT, "the standby is down");
     }

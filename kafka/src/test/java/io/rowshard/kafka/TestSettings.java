@@ -15,6 +15,7 @@ final class TestSettings {
     settings.put("key.converter", "org.apache.kafka.connect.storage.StringConverter");
     settings.put("value.converter", ExactJsonConverter.class.getName());
     settings.put("value.converter.schemas.enable", "false");
+    settings.put("consumer.override.isolation.level", "read_committed");
     settings.put(SinkConfig.BOOTSTRAP_SERVERS, bootstrapServers);
     for (String entry : entries) {
       int separatorIndex = entry.indexOf('=');

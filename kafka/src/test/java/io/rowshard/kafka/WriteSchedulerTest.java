@@ -80,7 +80,7 @@ final class WriteSchedulerTest {
     final Queue<Write> writes = new ArrayDeque<>();
     final WriteScheduler scheduler =
         new WriteScheduler(
-            this::addWrite, new FailurePolicy(false, false, false, null), () -> nowNanos);
+            this::addWrite, new FailurePolicy(false, false, false, false, null), () -> nowNanos);
     int nextOffset;
 
     CompletableFuture<WriteResult> addWrite(Mutation mutation) {
@@ -91,7 +91,8 @@ final class WriteSchedulerTest {
 
     void runStep(Random random, List<Mutation> mutations, Store store) {
       if (nextOffset < mutations.size() && random.nextBoolean()) {
-        scheduler.addRecord(createRecord(nextOffset), mutations.get(nextOffset));
+        scheduler.addRecord(
+            new PendingRecord(createRecord(nextOffset), mutations.get(nextOffset), false));
         nextOffset++;
       } else if (!writes.isEmpty()) {
         Write write = writes.remove();
@@ -148,7 +149,8 @@ final class WriteSchedulerTest {
             new Append("t", key).idempotencyKey(key),
             new Append("t", new byte[] {2}).idempotencyKey(key));
 
-    mutations.forEach(mutation -> task.scheduler.addRecord(createRecord(0), mutation));
+    mutations.forEach(
+        mutation -> task.scheduler.addRecord(new PendingRecord(createRecord(0), mutation, false)));
 
     assertThat(task.writes)
         .extracting(Write::mutation)
@@ -163,7 +165,9 @@ final class WriteSchedulerTest {
   @ParameterizedTest
   @EnumSource(names = {"INVALID_ARGUMENT", "KEY_CONFLICT", "KEY_EXPIRED", "TABLE_NOT_FOUND"})
   void recordIsSkippedOnlyIfItWasNotApplied(ErrorCode code) {
-    FailurePolicy policy = new FailurePolicy(true, /* isTableFromContent= */ true, false, null);
+    FailurePolicy policy =
+        new FailurePolicy(
+            true, /* skipsExpired= */ true, /* isTableFromContent= */ true, false, null);
 
     assertThat(policy.handleFailure(createRecord(0), createFailure(WriteStatus.UNKNOWN, code)))
         .isTrue();
@@ -172,9 +176,12 @@ final class WriteSchedulerTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"TABLE_NOT_FOUND", "PERMISSION_DENIED", "INCOMPATIBLE_CLUSTER"})
+  @EnumSource(
+      names = {"TABLE_NOT_FOUND", "PERMISSION_DENIED", "INCOMPATIBLE_CLUSTER", "KEY_EXPIRED"})
   void configurationErrorStopsEvenATolerantTask(ErrorCode code) {
-    FailurePolicy policy = new FailurePolicy(true, /* isTableFromContent= */ false, false, null);
+    FailurePolicy policy =
+        new FailurePolicy(
+            true, /* skipsExpired= */ false, /* isTableFromContent= */ false, false, null);
 
     assertThatThrownBy(
             () ->
