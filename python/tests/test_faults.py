@@ -2,6 +2,7 @@
 
 import random
 import signal
+import time
 from collections import Counter, defaultdict
 
 import pytest
@@ -94,6 +95,52 @@ def test_delayed_put_overwrites_a_later_one_only_without_a_key(
         wait_until(lambda: gateway.fetch_metric(SAVED_ROWS) > saved_count)
 
     assert [row.get_value("state") for row in client.scan(table, "row")] == [expected]
+
+
+def test_retry_after_the_key_retention_is_refused(
+    cluster: Cluster, gateway: Gateway, client: rowshard.Client, table: str
+) -> None:
+    """The gateway has cached the earlier retention."""
+    with FaultProxy(gateway.port) as proxy, rowshard.Client(proxy.address) as source:
+        writer = source.create_writer()
+        writer.put(table, "other", {"state": "open"}).wait_for_result()
+        cluster.run_command("table", "alter", table, "--idempotency-key-retention=4s", "--yes")
+        proxy.hold_requests()
+        proxy.target_port = find_free_port()
+        writer.increment(table, "row", {"cents": 7})
+        wait_until(lambda: b"cents" in proxy.held_requests)
+        proxy.disconnect_caller()
+        proxy.release_requests()
+        wait_until(lambda: client.get(table, "row"))
+        time.sleep(6)
+        proxy.target_port = gateway.port
+        with pytest.raises(rowshard.FlushError, match=r"KEY_EXPIRED.*once or not at all"):
+            writer.flush()
+
+    assert [row.get_counter("cents") for row in client.scan(table, "row")] == [7]
+
+
+def test_attempt_that_is_delayed_beyond_the_key_retention_has_no_effect(
+    cluster: Cluster, client: rowshard.Client, table: str
+) -> None:
+    cluster.run_command("table", "alter", table, "--idempotency-key-retention=10s", "--yes")
+    with (
+        start_gateway(cluster) as gateway,
+        FaultProxy(gateway.port) as proxy,
+        rowshard.Client(proxy.address) as source,
+    ):
+        writer = source.create_writer()
+        writer.put(table, "other", {"state": "open"}).wait_for_result()
+        proxy.hold_requests()
+        writer.increment(table, "row", {"cents": 7})
+        wait_until(lambda: b"cents" in proxy.held_requests)
+        proxy.disconnect_caller()
+        writer.flush()
+        time.sleep(12)
+        proxy.release_requests()
+        time.sleep(1)
+
+    assert [row.get_counter("cents") for row in client.scan(table, "row")] == [7]
 
 
 def test_retried_condition_reports_its_first_evaluation(gateway: Gateway, table: str) -> None:

@@ -7,7 +7,6 @@ import threading
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from types import FrameType
@@ -126,12 +125,9 @@ class DelayingStore:
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("repetition_age", [600, 0])
-def test_delayed_attempts_keep_each_rows_order(
-    seed: int, repetition_age: float, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    with suppress(ImportError, AttributeError):
-        monkeypatch.setattr("rowshard._unknown_writes._MAX_REPETITION_AGE", repetition_age)
+@pytest.mark.parametrize("buffer_bytes", [1 << 20, 20_000])
+def test_delayed_attempts_keep_each_rows_order(seed: int, buffer_bytes: int) -> None:
+    """The smaller buffer retains only some unknown writes, so the others get a fence."""
     generator = random.Random(seed)
     store = DelayingStore(random.Random(seed))
     calls: dict[bytes | None, tuple[int, bool, rowshard.PendingWrite]] = {}
@@ -139,13 +135,13 @@ def test_delayed_attempts_keep_each_rows_order(
         start_fake_gateway(store.handle_mutation) as address,
         rowshard.Client(address, timeout=0.1) as client,
     ):
-        writer = client.create_writer()
+        writer = client.create_writer(buffer_bytes=buffer_bytes)
         while len(store.delayed) < 50 or sum(map(len, store.applied.values())) < 400:
             assert len(calls) < 100_000
             for _ in range(100):
                 row_key = str(generator.randrange(40))
                 kind = generator.choice(["put", "delete", "increment", "increment"])
-                operands = {"put": [{"cell": "text"}], "delete": [], "increment": [{"cell": 1}]}
+                operands = {"put": [{"cell": "t" * 5000}], "delete": [], "increment": [{"cell": 1}]}
                 write = getattr(writer, kind)("table", row_key, *operands[kind])  # type: ignore[misc]
                 calls[write.idempotency_key] = (len(calls), kind == "increment", write)
             collect_failures(writer)

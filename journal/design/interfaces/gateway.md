@@ -29,13 +29,19 @@ A write that has timed out in Python can still wait in a gateway. Its key must b
 
 | Option | Result |
 |---|---|
-| A deadline in the request | It needs the caller's clock, or a new field that the gateway relates to its own. |
+| The write's timeout as a deadline on the servers | Every write would need a guard, and the row would have to wait out the servers' clock differences. |
 | Always store the key with a mutation that has no effect | A replay of the input from a checkpoint then gets `KEY_CONFLICT` for an event that was never counted. |
 | Repeat the write in the background until it is decided | After a long outage, that can outlast the key's retention and count twice. It also fills the buffer. |
 | Repeat it only before a conflicting write | **Chosen.** The application's own repetition stays valid, and an idle row costs no request. |
 
-The mutation without an effect remains for three cases: a write that is older than 10 minutes, since the writer does not know the retention; one beyond the memory for such writes; and one whose repetition is
+The mutation without an effect remains for two cases: a write beyond the memory for such writes, and one whose repetition is
 rejected, since a rejection stores no key and the next write can remove its cause. It deletes an absent column, because a false condition would need more than the grant `write`.
+
+## The key's retention
+
+A key deduplicates only within its table's retention, which can be shorter than the writer's timeout. The first version of the repetition assumed 10 minutes; a test with a retention of 30 s then showed that even ordinary retries counted twice.
+An event time on each generated key would let the servers decide, but it needs a wall clock, changes the key's fingerprint for the application's own repetition, and does not cover the application's keys.
+So a request states when it was sent, counted from the stream's headers, and a retry states its age. The gateway relates both to its monotonic clock, and gives the write a deadline at 3/4 of the retention.
 
 ## Cancellation
 

@@ -1,6 +1,5 @@
 """One write, from its call to its outcome."""
 
-import time
 from collections.abc import Callable
 from typing import TypeAlias
 
@@ -20,10 +19,10 @@ class PendingWrite:
 
     __slots__ = (
         "_commutes",
-        "_creation_time",
         "_deadline",
         "_encoding",
         "_failure_count",
+        "_first_attempt_time",
         "_group",
         "_id",
         "_is_accepted",
@@ -51,7 +50,8 @@ class PendingWrite:
         self._encoding = encoding
         self._size_bytes = len(encoding) + _OVERHEAD_BYTES
         self._commutes = commutes
-        self._creation_time = time.monotonic()
+        # Of the first attempt that may have taken effect, or else of the latest one.
+        self._first_attempt_time = 0.0
         self._deadline = 0.0
         self._failure_count = 0
         self._is_accepted = False

@@ -1,7 +1,9 @@
 """The threads that move a writer's writes to a gateway."""
 
 import threading
+import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 
 import grpc
 
@@ -80,9 +82,9 @@ class Sender:
     def _run_stream(self, gateway: Gateway) -> str:
         """Returns why the stream has ended, unless it raises an RpcError."""
         stream_number = self._buffer.get_stream_number()
-        may_send = threading.Event()
+        release: Future[str | None] = Future()
         write = gateway.channel.stream_stream(_WRITE_PATH)
-        requests = self._generate_requests(stream_number, may_send)
+        requests = self._generate_requests(stream_number, release)
         try:
             call = self._call = write(requests, metadata=self._metadata)
         except RuntimeError:
@@ -97,20 +99,18 @@ class Sender:
             if self._buffer.is_stopped:
                 return "is no longer needed"
             # A write that is not sent before a refusal of the stream is known to have no effect.
-            if any(key == "rowshard-release" for key, _ in call.initial_metadata() or ()):
-                may_send.set()
+            release.set_result(dict(call.initial_metadata() or ()).get("rowshard-release"))
             return self._read_responses(call) or "has ended the stream"
         finally:
             call.cancel()
-            if not may_send.is_set():
-                self._buffer.invalidate_stream()
-                may_send.set()
+            if not release.done():
+                release.set_result(None)
 
     def _run_single_requests(self, gateway: Gateway) -> str:
         """Like _run_stream, with one call for each request."""
         stream_number = self._buffer.get_stream_number()
         write = gateway.channel.unary_stream(_WRITE_PATH)
-        while (request := self._buffer.take_request(stream_number)) is not None:
+        while (request := self._buffer.take_request(stream_number, has_ages=True)) is not None:
             call = self._call = write(request, metadata=self._metadata)
             try:
                 if reason := self._read_responses(call):
@@ -119,9 +119,21 @@ class Sender:
                 call.cancel()
         return "is no longer needed"
 
-    def _generate_requests(self, stream_number: int, may_send: threading.Event) -> Iterator[bytes]:
-        may_send.wait()
-        while (request := self._buffer.take_request(stream_number)) is not None:
+    def _generate_requests(
+        self, stream_number: int, release: Future[str | None]
+    ) -> Iterator[bytes]:
+        """Waits for the gateway's release, which is None if it has refused the stream."""
+        if (version := release.result()) is None:
+            return
+        start_time = time.monotonic()
+        # Release 0.3.0 refuses the fields that keep an attempt within its key's retention.
+        has_ages = version.partition("+")[0] != "0.3.0"
+        while (request := self._buffer.take_request(stream_number, has_ages)) is not None:
+            if has_ages:
+                send_time_millis = int((time.monotonic() - start_time) * 1000)
+                request += gateway_pb2.WriteRequest(
+                    send_time_millis=send_time_millis
+                ).SerializeToString()
             yield request
 
     def _read_responses(self, encodings: Iterator[bytes]) -> str | None:
@@ -130,8 +142,11 @@ class Sender:
             has_saved, has_timed_out = self._buffer.handle_outcomes(response.outcomes)
             if has_saved:
                 self._failover.record_progress()
-            # The gateway may be cut off from a server that another one reaches.
-            if has_timed_out and len(self._gateways) > 1:
+            # The gateway may be cut off from a server that another one reaches. A new stream also
+            # resets the drift between send_time_millis and the gateway's clock.
+            if has_timed_out and (
+                len(self._gateways) > 1 or not self._buffer.has_writes_in_flight()
+            ):
                 return "has timed out on a write"
         return None
 

@@ -1,12 +1,7 @@
 """The writes that have ended as UNKNOWN, and that a delayed attempt can still apply."""
 
-import time
-
 from rowshard._pending_write import PendingWrite, RowId
 from rowshard.gateway.v1 import gateway_pb2
-
-# The writer does not know the table's key retention, after which a repetition would apply again.
-_MAX_REPETITION_AGE = 600.0
 
 # A late outcome of the write itself must not be taken for that of its fence.
 _FENCE_ID_BIT = 1 << 63
@@ -53,18 +48,14 @@ class UnknownWrites:
             repeated = row.writes.pop(write.idempotency_key)
             self._free_bytes += len(repeated._encoding)
             write._is_indeterminate = True
-            write._creation_time = repeated._creation_time
+            write._first_attempt_time = repeated._first_attempt_time
         if not (row.commutes and write._commutes):
             taken = list(row.writes.values())
             row.writes.clear()
         if not row.writes:
             del self.rows[write._row]
         self._free_bytes += sum(len(unknown._encoding) for unknown in taken)
-        min_time = time.monotonic() - _MAX_REPETITION_AGE
-        return [
-            unknown if unknown._creation_time > min_time else create_fence(unknown)
-            for unknown in taken
-        ]
+        return taken
 
 
 def is_fence(write: PendingWrite) -> bool:
@@ -89,6 +80,6 @@ def _copy_write(write: PendingWrite, write_id: int, encoding: bytes) -> PendingW
     copy = PendingWrite(
         write._wait_until, write_id, write._row, write.idempotency_key, encoding, write._commutes
     )
-    copy._creation_time = write._creation_time
+    copy._first_attempt_time = write._first_attempt_time
     copy._is_indeterminate = True
     return copy

@@ -113,16 +113,11 @@ class WriteBuffer:
     def get_stream_number(self) -> int:
         return self._stream_number
 
-    def invalidate_stream(self) -> None:
-        """Keeps the current stream from taking a write."""
-        with self._lock:
-            self._stream_number += 1
-
-    def take_request(self, stream_number: int) -> bytes | None:
+    def take_request(self, stream_number: int, has_ages: bool) -> bytes | None:
         """Waits for the next encoded WriteRequest of a stream, or returns None after its end."""
         with self._lock:
             while stream_number == self._stream_number and not self.is_stopped:
-                parts = self._take_sendable()
+                parts = self._take_sendable(has_ages)
                 if self._is_flush_due and not self._sendable:
                     self._is_flush_due = False
                     parts.append(_FLUSH_PART)
@@ -130,6 +125,9 @@ class WriteBuffer:
                     return b"".join(parts)
                 self._has_work.wait()
             return None
+
+    def has_writes_in_flight(self) -> bool:
+        return bool(self._in_flight)
 
     def handle_outcomes(self, outcomes: Iterable[gateway_pb2.Outcome]) -> tuple[bool, bool]:
         """Returns whether any write was saved, and whether any has timed out in the gateway."""
@@ -233,7 +231,8 @@ class WriteBuffer:
         self._active[write._id] = write
         self._sendable.append(write)
 
-    def _take_sendable(self) -> list[bytes]:
+    def _take_sendable(self, has_ages: bool) -> list[bytes]:
+        now = time.monotonic()
         parts: list[bytes] = []
         size_bytes = 0
         while self._sendable:
@@ -242,9 +241,19 @@ class WriteBuffer:
             if parts and size_bytes > _TARGET_REQUEST_BYTES:
                 break
             self._sendable.popleft()
-            if write._outcome is None:
-                self._in_flight[write._id] = write
-                parts.append(write._encoding)
+            if write._outcome is not None:
+                continue
+            self._in_flight[write._id] = write
+            encoding = write._encoding
+            if not write._is_indeterminate:
+                write._first_attempt_time = now
+            elif has_ages:
+                request = gateway_pb2.WriteRequest.FromString(encoding)
+                request.mutations[0].retry_age_millis = int(
+                    (now - write._first_attempt_time) * 1000
+                )
+                encoding = request.SerializeToString()
+            parts.append(encoding)
         return parts
 
     def _handle_failure(self, write: PendingWrite, outcome: gateway_pb2.Outcome) -> None:
@@ -288,7 +297,7 @@ class WriteBuffer:
         failure = WriteError(code, message, status, *write._row, write.idempotency_key)
         if write._group is not None:
             write._group.add_failure(failure)
-        if write._is_indeterminate and write.idempotency_key is not None:
+        if write._is_indeterminate and write.idempotency_key is not None and code != "KEY_EXPIRED":
             self._unknown.add_write(write)
         return failure
 

@@ -7,15 +7,17 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class WriteRequest(_message.Message):
-    __slots__ = ("mutations", "flush")
+    __slots__ = ("mutations", "flush", "send_time_millis")
     MUTATIONS_FIELD_NUMBER: _ClassVar[int]
     FLUSH_FIELD_NUMBER: _ClassVar[int]
+    SEND_TIME_MILLIS_FIELD_NUMBER: _ClassVar[int]
     mutations: _containers.RepeatedCompositeFieldContainer[Mutation]
     flush: bool
-    def __init__(self, mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., flush: bool = ...) -> None: ...
+    send_time_millis: int
+    def __init__(self, mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., flush: bool = ..., send_time_millis: _Optional[int] = ...) -> None: ...
 
 class Mutation(_message.Message):
-    __slots__ = ("id", "table", "row_key", "put", "delete", "increment", "append", "idempotency_key", "event_time_millis", "condition")
+    __slots__ = ("id", "table", "row_key", "put", "delete", "increment", "append", "idempotency_key", "event_time_millis", "condition", "retry_age_millis")
     ID_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     ROW_KEY_FIELD_NUMBER: _ClassVar[int]
@@ -26,6 +28,7 @@ class Mutation(_message.Message):
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     EVENT_TIME_MILLIS_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AGE_MILLIS_FIELD_NUMBER: _ClassVar[int]
     id: int
     table: str
     row_key: bytes
@@ -36,7 +39,8 @@ class Mutation(_message.Message):
     idempotency_key: bytes
     event_time_millis: int
     condition: Condition
-    def __init__(self, id: _Optional[int] = ..., table: _Optional[str] = ..., row_key: _Optional[bytes] = ..., put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., increment: _Optional[_Union[Increment, _Mapping]] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., idempotency_key: _Optional[bytes] = ..., event_time_millis: _Optional[int] = ..., condition: _Optional[_Union[Condition, _Mapping]] = ...) -> None: ...
+    retry_age_millis: int
+    def __init__(self, id: _Optional[int] = ..., table: _Optional[str] = ..., row_key: _Optional[bytes] = ..., put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., increment: _Optional[_Union[Increment, _Mapping]] = ..., append: _Optional[_Union[Append, _Mapping]] = ..., idempotency_key: _Optional[bytes] = ..., event_time_millis: _Optional[int] = ..., condition: _Optional[_Union[Condition, _Mapping]] = ..., retry_age_millis: _Optional[int] = ...) -> None: ...
 
 class Put(_message.Message):
     __slots__ = ("cells", "timestamp_millis")

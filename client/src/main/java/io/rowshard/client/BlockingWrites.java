@@ -53,6 +53,12 @@ final class BlockingWrites {
     return result;
   }
 
+  /** Converts a {@link System#nanoTime} to the time of the loop. */
+  long convertDeadline(long deadlineNanos) {
+    // The clocks are read in this order so that a pause between them cannot extend the deadline.
+    return core.getNowNanos() + (deadlineNanos - System.nanoTime());
+  }
+
   CompletableFuture<WriteResult> tryWrite(FailureOwner owner, Mutation mutation) {
     return core.addWrite(owner, mutation, /* mayExceedCapacity= */ false, PendingWrite.NO_EXPIRY);
   }

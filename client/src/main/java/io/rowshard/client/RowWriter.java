@@ -50,6 +50,11 @@ public final class RowWriter implements AutoCloseable {
     return writes.write(owner, mutation, PendingWrite.NO_EXPIRY);
   }
 
+  /** For the gateway: like {@link RowshardClient#writeWithDeadline}. */
+  public CompletableFuture<WriteResult> writeWithDeadline(Mutation mutation, long deadlineNanos) {
+    return writes.write(owner, mutation, writes.convertDeadline(deadlineNanos));
+  }
+
   /** Like {@link #write}, but never blocks: with a full buffer the write fails as not applied. */
   public CompletableFuture<WriteResult> tryWrite(Mutation mutation) {
     return writes.tryWrite(owner, mutation);

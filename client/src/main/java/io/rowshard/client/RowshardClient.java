@@ -120,14 +120,21 @@ public final class RowshardClient implements AutoCloseable {
    * blocking, when {@link System#nanoTime} reaches {@code deadlineNanos}.
    */
   public CompletableFuture<WriteResult> writeWithDeadline(Mutation mutation, long deadlineNanos) {
-    // The clocks are read in this order so that a pause between them cannot extend the deadline.
-    return writes.write(
-        getThreadOwner(), mutation, core.getNowNanos() + (deadlineNanos - System.nanoTime()));
+    return writes.write(getThreadOwner(), mutation, writes.convertDeadline(deadlineNanos));
   }
 
   /** Like {@link #write}, but never blocks: with a full buffer the write fails as not applied. */
   public CompletableFuture<WriteResult> tryWrite(Mutation mutation) {
     return writes.tryWrite(getThreadOwner(), mutation);
+  }
+
+  /**
+   * For the gateway: returns the key retention of {@code table} by the cached map, or the default
+   * if there is no such table. The map is fetched first if it lacks the table, or {@code
+   * mustRefresh}.
+   */
+  public Duration findKeyRetention(String table, boolean mustRefresh) {
+    return Blocking.awaitRead(core.getAdmin().findKeyRetention(table, mustRefresh));
   }
 
   /** Returns whether the quota of {@code table} would now block a {@link #write} to it. */

@@ -7,6 +7,7 @@ import io.rowshard.client.ErrorCode;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.RowWriter;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.RowshardException;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
@@ -17,6 +18,7 @@ import io.rowshard.gateway.v1.WriteRequest;
 import io.rowshard.gateway.v1.WriteResponse;
 import io.rowshard.protocol.Release;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -51,6 +53,10 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
   private final RowWriter writer;
   private final MemoryBudget budget;
   private final Executor executor;
+
+  /** Precedes the headers, from whose arrival a caller counts {@code send_time_millis}. */
+  private final long startNanos = System.nanoTime();
+
   private final AtomicInteger flushRequestCount = new AtomicInteger();
 
   // Guarded by this, as is each use of the call.
@@ -91,6 +97,7 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
       }
       WriteRequest message = request.message();
       Mutations.checkFieldsKnown(message);
+      KeyDeadlines deadlines = new KeyDeadlines(client, message, startNanos);
       for (Mutation mutation : message.getMutationsList()) {
         if (!tryAddPending()) {
           break;
@@ -98,7 +105,7 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
         // A stalled mutation retains only its own copy in the client, not its whole request.
         int shareBytes =
             Math.min(unassignedBytes, mutation.getSerializedSize() + PENDING_OVERHEAD_BYTES);
-        writeMutation(mutation, shareBytes, request.releaser());
+        writeMutation(mutation, deadlines, shareBytes, request.releaser());
         unassignedBytes -= shareBytes;
       }
       if (message.getFlush()) {
@@ -123,20 +130,18 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
     return true;
   }
 
-  private void writeMutation(Mutation mutation, int shareBytes, IntConsumer releaser) {
+  private void writeMutation(
+      Mutation mutation, KeyDeadlines deadlines, int shareBytes, IntConsumer releaser) {
     long id = mutation.getId();
     CompletableFuture<WriteResult> future;
     try {
       var converted = Mutations.convertMutation(mutation, allowsUnkeyed);
-      // A blocked call holds its request's memory, and a quota can block it for hours.
-      future =
-          budget.isUnderPressure() && client.isThrottled(converted.getTable())
-              ? writer.tryWrite(converted)
-              : writer.write(converted);
-    } catch (IllegalArgumentException e) {
+      future = startWrite(converted, deadlines.computeDeadlineNanos(mutation));
+    } catch (IllegalArgumentException | RowshardException e) {
+      ErrorCode code =
+          e instanceof RowshardException known ? known.getCode() : ErrorCode.INVALID_ARGUMENT;
       releaser.accept(shareBytes);
-      addOutcome(
-          Mutations.createFailure(id, WriteStatus.NOT_APPLIED, ErrorCode.INVALID_ARGUMENT, e));
+      addOutcome(Mutations.createFailure(id, WriteStatus.NOT_APPLIED, code, e));
       return;
     }
     var unused =
@@ -145,6 +150,20 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
               releaser.accept(shareBytes);
               handleCompletion(id, result, failure);
             });
+  }
+
+  private CompletableFuture<WriteResult> startWrite(
+      io.rowshard.client.Mutation mutation, OptionalLong deadlineNanos) {
+    // A blocked call holds its request's memory, and a quota can block it for hours.
+    if (budget.isUnderPressure() && client.isThrottled(mutation.getTable())) {
+      throw new RowshardException(
+          ErrorCode.BUFFER_FULL,
+          "the writes to table=%s exceed its quota, and over half of the gateway's memory for writes is in use"
+              .formatted(mutation.getTable()));
+    }
+    return deadlineNanos.isPresent()
+        ? writer.writeWithDeadline(mutation, deadlineNanos.getAsLong())
+        : writer.write(mutation);
   }
 
   private void handleCompletion(long id, WriteResult result, @Nullable Throwable failure) {

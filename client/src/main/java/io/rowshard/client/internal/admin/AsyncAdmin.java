@@ -4,6 +4,10 @@ import io.rowshard.client.Admin;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.Operations;
 import io.rowshard.client.internal.routing.Cluster;
+import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.proto.TableInfo;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -28,6 +32,25 @@ public final class AsyncAdmin
   @Override
   public CommandRunner getRunner() {
     return runner;
+  }
+
+  /** See {@link io.rowshard.client.RowshardClient#findKeyRetention}. */
+  public CompletableFuture<Duration> findKeyRetention(String table, boolean mustRefresh) {
+    return runner.runOperation(
+        "the lookup of table=" + table,
+        operation -> {
+          if (mustRefresh || runner.getCache().getTable(table) == null) {
+            operation.refreshMap(null, () -> operation.complete(getKeyRetention(table)));
+          } else {
+            operation.complete(getKeyRetention(table));
+          }
+        });
+  }
+
+  private Duration getKeyRetention(String table) {
+    TableInfo info = runner.getCache().getTable(table);
+    long millis = info == null ? 0 : info.getOptions().getIdempotencyKeyRetentionMillis();
+    return Duration.ofMillis(millis == 0 ? Limits.DEFAULT_KEY_RETENTION_MILLIS : millis);
   }
 
   public AsyncReplications getReplications() {
