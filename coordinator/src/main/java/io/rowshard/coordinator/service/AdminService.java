@@ -170,7 +170,10 @@ public final class AdminService {
             AdminResponse.newBuilder()
                 .setPurge(
                     purges.pollPurge(
-                        request.getFinishPurge(), tables, expiryTime.getVotedMillis())));
+                        request.getFinishPurge(),
+                        tables,
+                        expiryTime.getVotedMillis(),
+                        replications::pollStandbyPurge)));
         return;
       }
       PendingCommand command =
@@ -308,6 +311,9 @@ public final class AdminService {
         if (table != null && request.getChangeTable().hasTruncateTable()) {
           return awaitPublication(table);
         }
+        if (schema.hasTimeToLiveMillis()) {
+          return awaitOptions(table, /* isRevocation= */ false);
+        }
       }
       case ALTER_TABLE -> {
         AdminRequest.AlterTable change = request.getAlterTable();
@@ -315,9 +321,13 @@ public final class AdminService {
             change.hasTimeToLiveMillis() ? metadata.getTable(change.getTableId()) : null,
             change.getTimeToLiveMillis());
         metadata.applyOnce(id, () -> tables.alterTable(change, baseVersion));
+        return awaitOptions(metadata.getTable(change.getTableId()), /* isRevocation= */ false);
       }
-      case SET_GRANT ->
-          metadata.applyOnce(id, () -> tables.setGrant(request.getSetGrant(), baseVersion));
+      case SET_GRANT -> {
+        AdminRequest.SetGrant change = request.getSetGrant();
+        metadata.applyOnce(id, () -> tables.setGrant(change, baseVersion));
+        return awaitOptions(metadata.getTable(change.getTableId()), !change.getOnlyAdds());
+      }
       case SET_QUOTA ->
           metadata.applyOnce(id, () -> tables.setQuota(request.getSetQuota(), baseVersion));
       case SET_CHANGE_STREAM -> {
@@ -337,9 +347,26 @@ public final class AdminService {
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());
       default -> throw new RpcException(Code.INVALID_ARGUMENT, "the request has no known command");
     }
-    // A repeated command changes nothing, but must wait for its first attempt like that one did.
+    return awaitEnforcement();
+  }
+
+  /** A repeated command changes nothing, but must wait for its first attempt like that one did. */
+  private Operation awaitEnforcement() {
     long changeVersion = metadata.getTableChangeVersion();
     return () -> TableChangeEnforcer.findWaitReason(metadata, changeVersion);
+  }
+
+  /** Waits until the servers of both clusters enforce the options of {@code table}. */
+  private Operation awaitOptions(@Nullable Table table, boolean isRevocation) {
+    Operation enforcement = awaitEnforcement();
+    if (table == null) {
+      return enforcement;
+    }
+    ReplicationCommands.Wait mirror = replications.awaitMirror(table, isRevocation);
+    return () -> {
+      String waitReason = enforcement.advanceCommand();
+      return waitReason != null ? waitReason : mirror.advanceCommand();
+    };
   }
 
   /** Expiry of a restored table resumes at this time, so it must not be ahead of the true time. */

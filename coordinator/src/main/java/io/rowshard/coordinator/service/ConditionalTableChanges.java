@@ -75,6 +75,11 @@ final class ConditionalTableChanges {
     if (addedBytes > 0) {
       metadata.getBudget().checkCapacity(0, addedBytes);
     }
+    if (info.hasReplication()
+        && !Set.copyOf(info.getColumnPrefixesList())
+            .containsAll(table.getInfo().getColumnPrefixesList())) {
+      info.getReplicationBuilder().setSchemaPosition(metadata.advanceTick());
+    }
     metadata.putTable(table.record.toBuilder().setTable(info));
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
+import io.rowshard.protocol.proto.ReplicationCommand;
 import io.rowshard.protocol.proto.ReplicationReport;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
@@ -50,13 +51,9 @@ final class PeerCluster {
   }
 
   CompletableFuture<ReplicationReport> describeTable(
-      List<String> addresses, String tableName, boolean includesSplitKeys) {
+      List<String> addresses, String tableName, ReplicationCommand.Describe.Builder describe) {
     AdminRequest.Builder request = AdminRequest.newBuilder();
-    request
-        .getReplicationCommandBuilder()
-        .setTableName(tableName)
-        .getDescribeBuilder()
-        .setIncludesSplitKeys(includesSplitKeys);
+    request.getReplicationCommandBuilder().setTableName(tableName).setDescribe(describe);
     return sendCommand(addresses, request.build());
   }
 

@@ -15,8 +15,8 @@ import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.PurgeStatus;
 import io.rowshard.protocol.proto.PurgeWait;
+import io.rowshard.protocol.proto.Replication;
 import io.rowshard.protocol.proto.ServerInfo;
-import io.rowshard.protocol.proto.StandbyRecord;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
@@ -42,10 +42,14 @@ public final class PurgeService {
   /** Servers keep a marker for the longest delivery timeout, by their estimates of the time. */
   private static final long MARKER_RETENTION_MILLIS = Limits.MAX_DELIVERY_TIMEOUT_MILLIS + 5_000;
 
-  /**
-   * A purge waits beyond the client's timeout only for a standby that is at most this far behind.
-   */
-  private static final long MAX_STANDBY_LAG_MILLIS = 30_000;
+  /** Asks the replication of a primary about the standby's purge. */
+  interface StandbyPoller {
+    /**
+     * Returns a wait, or the standby's part of the result of the purge {@code version}. If that is
+     * incomplete, it is from an attempt that followed the tick of {@code requestPosition}.
+     */
+    PurgeStatus pollStandby(Table table, long version, long requestPosition);
+  }
 
   private final EventLoop loop;
   private final Metadata metadata;
@@ -69,32 +73,49 @@ public final class PurgeService {
     return purges.containsKey(command);
   }
 
-  PurgeStatus pollPurge(AdminRequest.FinishPurge command, TableCommands tables, long timeMillis)
+  PurgeStatus pollPurge(
+      AdminRequest.FinishPurge command,
+      TableCommands tables,
+      long timeMillis,
+      StandbyPoller standby)
       throws RpcException {
     Purge purge = purges.get(command);
-    if (purge == null) {
+    if (purge == null || purge.needsRestart()) {
       String name = command.getTableName();
       Table table = findPurgeableTable(metadata, name);
-      TableCommands.requireValid(
-          table == null || table.getInfo().getPurgeVersion() > 0,
-          "no purge of table '" + name + "' has been started");
-      boolean hasExpiryCaughtUp =
-          table != null
-              && table.record.getPurgePrecedesExpiry()
-              && !tables.isExpiryLate(table.getInfo(), timeMillis);
-      long markersExpiryMillis = table == null ? 0 : findMarkersExpiryMillis(table);
-      boolean haveMarkersExpired = markersExpiryMillis != 0 && markersExpiryMillis <= timeMillis;
-      if (table != null && !table.record.getPurgeUnfinished()) {
-        // The caller's own start may have failed, and a finished purge omits later deletes.
-        tables.startPurge(name, Long.MAX_VALUE, timeMillis);
-      } else if (table != null && (hasExpiryCaughtUp || haveMarkersExpired)) {
-        boolean followsMarkers = haveMarkersExpired || table.record.getPurgeFollowsMarkers();
-        tables.startPurge(name, Long.MAX_VALUE, timeMillis, followsMarkers);
+      if (table != null) {
+        restartIfOutdated(table, tables, timeMillis);
       }
       purge = new Purge(name, table);
       purges.put(command, purge);
     }
-    return purge.pollStatus();
+    return purge.pollStatus(standby);
+  }
+
+  /** Starts a new purge of {@code table} if that would erase more than its latest one. */
+  private static void restartIfOutdated(Table table, TableCommands tables, long timeMillis)
+      throws RpcException {
+    String name = table.getInfo().getName();
+    TableCommands.requireValid(
+        table.getInfo().getPurgeVersion() > 0, "no purge of table '" + name + "' has been started");
+    if (!table.record.getPurgeUnfinished()) {
+      // The caller's own start may have failed, and a finished purge omits later deletes.
+      tables.startPurge(name, Long.MAX_VALUE, timeMillis);
+      return;
+    }
+    Replication started = table.record.getPurgeReplication();
+    Replication current = table.getInfo().getReplication();
+    if (PurgePeers.hasLostPeer(started, current)) {
+      return; // A new purge would omit that cluster.
+    }
+    boolean hasExpiryCaughtUp =
+        table.record.getPurgePrecedesExpiry() && !tables.isExpiryLate(table.getInfo(), timeMillis);
+    long markersExpiryMillis = findMarkersExpiryMillis(table);
+    boolean haveMarkersExpired = markersExpiryMillis != 0 && markersExpiryMillis <= timeMillis;
+    if (hasExpiryCaughtUp || haveMarkersExpired || PurgePeers.needsRestart(started, current)) {
+      boolean followsMarkers = haveMarkersExpired || table.record.getPurgeFollowsMarkers();
+      tables.startPurge(name, Long.MAX_VALUE, timeMillis, followsMarkers);
+    }
   }
 
   /**
@@ -144,11 +165,13 @@ public final class PurgeService {
     private final long version;
     private final boolean precedesExpiry;
     private final boolean followsMarkers;
+    private final Replication replication;
     private final PurgeStatus.Builder result = PurgeStatus.newBuilder();
     private @Nullable FileSweep sweep;
     private @Nullable PurgeWait wait =
         PurgeWait.newBuilder().setReason("the purge has just started").build();
     private long pollNanos = loop.getMonotonicNanos();
+    private long requestPosition;
 
     private Purge(String tableName, @Nullable Table table) {
       this.tableName = tableName;
@@ -156,31 +179,56 @@ public final class PurgeService {
       version = table == null ? Long.MAX_VALUE : table.getInfo().getPurgeVersion();
       precedesExpiry = table != null && table.record.getPurgePrecedesExpiry();
       followsMarkers = table != null && table.record.getPurgeFollowsMarkers();
+      replication =
+          table == null ? Replication.getDefaultInstance() : table.record.getPurgeReplication();
     }
 
-    private PurgeStatus pollStatus() {
+    private boolean needsRestart() {
+      return table != null
+          && PurgePeers.needsRestart(replication, table.getInfo().getReplication());
+    }
+
+    private PurgeStatus pollStatus(StandbyPoller standby) {
       pollNanos = loop.getMonotonicNanos();
-      if (wait == null && table != null && ReplicationRoles.isSource(table.getInfo())) {
-        StandbyRecord standby = table.record.getStandby();
-        if (standby.getPurgedVersion() < version) {
-          return PurgeStatus.newBuilder().setWait(describeStandbyWait(standby)).build();
-        }
-        if (standby.getPurgeIncomplete()) {
-          return result.clone().setStandbyIncomplete(true).setPrecedesExpiry(true).build();
-        }
+      if (wait != null) {
+        return PurgeStatus.newBuilder()
+            .setWait(canWriteFiles() ? wait : describeOutage(wait))
+            .build();
       }
-      if (wait == null
-          && result.getSnapshotNamesCount() == 0
+      if (table == null) {
+        return result.build();
+      }
+      PurgeStatus peer = pollPeer(table, standby);
+      if (peer.hasWait()) {
+        return peer;
+      }
+      PurgeStatus.Builder status = result.clone().mergeFrom(peer);
+      if (peer.getStandbyIncomplete()) {
+        status.setPrecedesExpiry(true);
+      } else if (result.getSnapshotNamesCount() == 0
           && result.getUnreachableServersCount() == 0
           && result.getMarkersExpiryMillis() == 0
-          && table != null
           && !table.getInfo().getDropped()
           && table.getInfo().getPurgeVersion() == version) {
         metadata.markPurgeFinished(table);
       }
-      return wait == null
-          ? result.build()
-          : PurgeStatus.newBuilder().setWait(canWriteFiles() ? wait : describeOutage(wait)).build();
+      return status.build();
+    }
+
+    private PurgeStatus pollPeer(Table table, StandbyPoller standby) {
+      if (PurgePeers.hasLostPeer(replication, table.getInfo().getReplication())) {
+        return PurgeStatus.newBuilder()
+            .setStandbyIncomplete(true)
+            .addAllFormerPeerAddresses(replication.getPeerAddressesList())
+            .build();
+      }
+      if (!ReplicationRoles.isSource(table.getInfo())) {
+        return PurgeStatus.getDefaultInstance();
+      }
+      if (requestPosition == 0) {
+        requestPosition = metadata.advanceTick();
+      }
+      return standby.pollStandby(table, version, requestPosition);
     }
 
     private void advancePurge() {
@@ -267,8 +315,7 @@ public final class PurgeService {
     }
 
     private void reportUnsweptServer(Server server) {
-      if (server.info.getDeclaredLost()
-          || server.info.getState() == ServerInfo.State.DECOMMISSIONED) {
+      if (isRemoved(server)) {
         result.addRemovedServers(server.info.getClientAddress());
       } else {
         result.addUnreachableServers(server.info.getClientAddress());
@@ -276,12 +323,17 @@ public final class PurgeService {
     }
   }
 
-  private PurgeWait describeStandbyWait(StandbyRecord standby) {
-    return PurgeWait.newBuilder()
-        .setReason("the standby has not purged the table yet; see 'rowshard replication status'")
-        .setProgressing(
-            metadata.getExpiryTimeMillis() - standby.getWatermarkMillis() < MAX_STANDBY_LAG_MILLIS)
-        .build();
+  /** Returns the servers that no sweep reaches, and whose disks an operator must erase. */
+  List<String> listRemovedServers() {
+    return metadata.getServers().stream()
+        .filter(server -> server.log == null && isRemoved(server))
+        .map(server -> server.info.getClientAddress())
+        .toList();
+  }
+
+  private static boolean isRemoved(Server server) {
+    return server.info.getDeclaredLost()
+        || server.info.getState() == ServerInfo.State.DECOMMISSIONED;
   }
 
   /** Call this once the ranges are rewritten, so that all earlier idempotency keys are in runs. */

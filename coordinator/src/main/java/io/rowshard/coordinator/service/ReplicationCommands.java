@@ -14,6 +14,7 @@ import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.LossBound;
+import io.rowshard.protocol.proto.PurgeStatus;
 import io.rowshard.protocol.proto.Replication.Role;
 import io.rowshard.protocol.proto.ReplicationCommand;
 import io.rowshard.protocol.proto.ReplicationReport;
@@ -83,8 +84,28 @@ final class ReplicationCommands {
   }
 
   ReplicationReport buildReport(ReplicationCommand command) {
-    return buildReport(
-        metadata.getTable(command.getTableName()), command.getDescribe().getIncludesSplitKeys());
+    ReplicationCommand.Describe describe = command.getDescribe();
+    ReplicationReport report =
+        buildReport(metadata.getTable(command.getTableName()), describe.getIncludesSplitKeys());
+    return describe.hasHistoryPosition()
+        ? report.toBuilder()
+            .addAllTickTerms(metadata.getTickTerms().listTermsFrom(describe.getHistoryPosition()))
+            .build()
+        : report;
+  }
+
+  /** Returns a wait until the peer of {@code table}, if any, enforces its current options. */
+  Wait awaitMirror(Table table, boolean isRevocation) {
+    long mapVersion = table.getInfo().getMapVersion();
+    return () -> {
+      ReplicationLink link = findLink(table);
+      return link == null ? null : link.findMirrorWait(mapVersion, isRevocation);
+    };
+  }
+
+  /** See {@link PurgeService.StandbyPoller}. */
+  PurgeStatus pollStandbyPurge(Table table, long version, long requestPosition) {
+    return requireNonNull(findLink(table)).pollStandbyPurge(version, requestPosition);
   }
 
   private ReplicationReport buildReport(@Nullable Table table, boolean includesSplitKeys) {
@@ -133,7 +154,7 @@ final class ReplicationCommands {
     return switch (command.getStepCase()) {
       case CREATE -> new Creation(name, command.getCreate(), baseVersion)::advanceCreation;
       case ATTACH -> attachStandby(getTable(name), command.getAttach(), baseVersion);
-      case DESCRIBE -> () -> null;
+      case DESCRIBE -> recordCaller(metadata.getTable(name), command.getDescribe().getCaller());
       case PROMOTE ->
           new Promotion(getTable(name), command.getPromote().getForce(), baseVersion)
               ::advancePromotion;
@@ -142,6 +163,16 @@ final class ReplicationCommands {
           throw new RpcException(
               Code.INVALID_ARGUMENT, "the replication command has no known step");
     };
+  }
+
+  private Wait recordCaller(@Nullable Table table, ReplicationCommand.Attach caller)
+      throws RpcException {
+    ReplicationLink link = table == null ? null : findLink(table);
+    if (link != null && caller.getAddressesCount() > 0) {
+      parseAddresses(caller.getAddressesList());
+      link.recordCaller(caller);
+    }
+    return () -> null;
   }
 
   private Table getTable(String name) throws RpcException {
@@ -267,7 +298,9 @@ final class ReplicationCommands {
         retryNanos = context.loop().getMonotonicNanos() + MILLISECONDS.toNanos(200);
         read =
             source.describeTable(
-                Lists.transform(addresses, Address::toString), name, /* includesSplitKeys= */ true);
+                Lists.transform(addresses, Address::toString),
+                name,
+                ReplicationCommand.Describe.newBuilder().setIncludesSplitKeys(true));
         context
             .loop()
             .observe(
@@ -309,7 +342,9 @@ final class ReplicationCommands {
           AdminRequest.CreateTable.newBuilder()
               .setName(name)
               .setToken(command.getToken())
-              .setOptions(primary.getOptions());
+              .setOptions(primary.getOptions())
+              .setSchema(primary.getSchema())
+              .addAllColumnPrefixes(primary.getColumnPrefixesList());
       for (int index = stride - 1; index < source.getSplitKeysCount(); index += stride) {
         creation.addSplitKeys(source.getSplitKeys(index));
       }
@@ -336,7 +371,7 @@ final class ReplicationCommands {
       addLink(
           metadata.putTable(
               table.record.toBuilder()
-                  .setTable(RoleTransitions.mirrorSource(info.build(), source))));
+                  .setTable(RoleTransitions.mirrorOptions(info.build(), source))));
       return table;
     }
   }

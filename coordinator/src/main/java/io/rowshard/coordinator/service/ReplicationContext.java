@@ -1,7 +1,10 @@
 package io.rowshard.coordinator.service;
 
 import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.rowshard.coordinator.clock.ClockMonitor;
 import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.metadata.GroupCommitter;
@@ -10,10 +13,14 @@ import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.ChangeStream;
 import io.rowshard.protocol.proto.ClusterTime;
+import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /** The components of a term that replications use. */
 record ReplicationContext(
@@ -41,14 +48,35 @@ record ReplicationContext(
         .toList();
   }
 
-  /** Returns the addresses through which a peer reaches this cluster. They rarely change. */
+  /**
+   * Returns the addresses through which a peer reaches this cluster. They rarely change. Racks take
+   * turns, and so do the machines of a rack, so that no single fault silences consecutive ones.
+   */
   List<String> listAddresses() {
-    return listActiveServers().stream()
-        .sorted(
-            comparing((Server server) -> !server.info.getLive()).thenComparing(server -> server.id))
+    List<ServerInfo> servers =
+        listActiveServers().stream()
+            .map(server -> server.info)
+            .sorted(comparing(server -> !server.getLive()))
+            .toList();
+    return interleaveServers(
+            interleaveServers(servers, ServerInfo::getMachine), ServerInfo::getRack)
+        .stream()
         .limit(MAX_ADDRESS_COUNT)
-        .map(server -> server.info.getClientAddress())
-        .sorted()
+        .map(ServerInfo::getClientAddress)
+        .toList();
+  }
+
+  /** Orders live servers first, and then by their index among those with the same domain. */
+  private static List<ServerInfo> interleaveServers(
+      List<ServerInfo> servers, Function<ServerInfo, String> faultDomain) {
+    Multiset<String> counts = HashMultiset.create();
+    Map<Integer, Integer> indexesById = new HashMap<>();
+    servers.forEach(
+        server -> indexesById.put(server.getServerId(), counts.add(faultDomain.apply(server), 1)));
+    return servers.stream()
+        .sorted(
+            comparing((ServerInfo server) -> !server.getLive())
+                .thenComparing(server -> requireNonNull(indexesById.get(server.getServerId()))))
         .toList();
   }
 

@@ -2,16 +2,21 @@ package io.rowshard.coordinator.service;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.AdminRequest;
+import io.rowshard.protocol.proto.PurgeStatus;
+import io.rowshard.protocol.proto.PurgeWait;
 import io.rowshard.protocol.proto.Replication;
 import io.rowshard.protocol.proto.Replication.Role;
+import io.rowshard.protocol.proto.ReplicationCommand;
 import io.rowshard.protocol.proto.ReplicationReport;
 import io.rowshard.protocol.proto.StandbyRecord;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.TableOptions;
 import io.rowshard.protocol.proto.TableRecord;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
@@ -39,25 +44,32 @@ final class ReplicationLink {
   /** A switchover needs a standby that is this current, and is aborted after twice as long. */
   private static final long MAX_SWITCH_LAG_MILLIS = 10_000;
 
+  /**
+   * A purge waits beyond the client's timeout only for a standby that is at most this far behind.
+   */
+  private static final long MAX_PURGE_LAG_MILLIS = 30_000;
+
   private final ReplicationContext context;
   private final Metadata metadata;
   private final Table table;
   private final long replicationId;
   private final PeerCluster peer;
 
-  // These four belong to the present generation.
+  // These belong to the present generation.
   private StandbyProgress progress;
   private StandbyPurges purges;
+  private SourceMirror mirror;
+  private StandbyEvidence evidence;
   private @Nullable ReplicationReport peerReport;
   private @Nullable String peerFailure;
 
   /** How far the peer's time was behind this cluster's at the last report, or 0 if it was not. */
   private long peerSetbackMillis;
 
-  /** The earlier of both clusters' times before the peer built its last report. */
-  private long peerReportMillis;
+  /** The peer's last report, if that was from a fenced table of an earlier generation. */
+  private @Nullable ReplicationReport fencedReport;
 
-  private boolean isPeerFenced;
+  private boolean isPeerUnreachable;
   private boolean isReadingPeer;
   private long nextRoundNanos;
   private boolean hasAskedOwners;
@@ -83,6 +95,8 @@ final class ReplicationLink {
     peer = new PeerCluster(context.loop(), context.network(), getReplication().getPeerClusterId());
     progress = createProgress();
     purges = new StandbyPurges(context, table);
+    mirror = new SourceMirror(context, table);
+    evidence = new StandbyEvidence(metadata, table);
     role = getReplication().getRole();
     roleStartNanos = context.loop().getMonotonicNanos();
   }
@@ -142,28 +156,54 @@ final class ReplicationLink {
       return;
     }
     int generation = getReplication().getGeneration();
-    long sendMillis = context.getTimeMillis();
+    SourceMirror.Request request =
+        new SourceMirror.Request(
+            table.record.getStandby(), context.loop().getMonotonicNanos(), context.getTimeMillis());
+    ReplicationCommand.Describe.Builder describe =
+        ReplicationCommand.Describe.newBuilder().setCaller(describeSelf());
+    if (ReplicationRoles.isStandby(table.getInfo())) {
+      describe.setHistoryPosition(request.getHistoryPosition());
+    }
     context
         .loop()
         .observe(
             peer.describeTable(
-                getReplication().getPeerAddressesList(),
-                table.getInfo().getName(),
-                /* includesSplitKeys= */ false),
+                getReplication().getPeerAddressesList(), table.getInfo().getName(), describe),
             report -> {
+              isPeerUnreachable = false;
               if (isCurrent() && !getReplication().getAttached() && !hasOwnReplication(report)) {
                 attachToPeer(report);
                 return;
               }
               isReadingPeer = false;
               if (isCurrent() && generation == getReplication().getGeneration()) {
-                peerReportMillis = Math.min(sendMillis, report.getTimeMillis());
-                peerSetbackMillis = sendMillis - peerReportMillis;
-                applyReport(report);
+                peerSetbackMillis = Math.max(0, request.sendMillis() - report.getTimeMillis());
+                applyReport(request, report);
                 context.committer().scheduleBatch();
               }
             },
             this::recordPeerFailure);
+  }
+
+  private ReplicationCommand.Attach describeSelf() {
+    return ReplicationCommand.Attach.newBuilder()
+        .setReplicationId(replicationId)
+        .setClusterId(metadata.getClusterId())
+        .addAllAddresses(context.listAddresses())
+        .build();
+  }
+
+  /** Takes the peer's addresses from its own call, while no report brings them. */
+  void recordCaller(ReplicationCommand.Attach caller) {
+    if (isPeerUnreachable
+        && caller.getReplicationId() == replicationId
+        && caller.getClusterId().equals(getReplication().getPeerClusterId())) {
+      TableInfo.Builder info = table.getInfo().toBuilder();
+      info.getReplicationBuilder()
+          .clearPeerAddresses()
+          .addAllPeerAddresses(caller.getAddressesList());
+      putInfo(info.build());
+    }
   }
 
   private boolean hasOwnReplication(ReplicationReport report) {
@@ -172,6 +212,7 @@ final class ReplicationLink {
 
   private void recordPeerFailure(IOException failure) {
     isReadingPeer = false;
+    isPeerUnreachable = true;
     peerFailure =
         "the other cluster %s: %s"
             .formatted(
@@ -187,10 +228,7 @@ final class ReplicationLink {
     request
         .getReplicationCommandBuilder()
         .setTableName(table.getInfo().getName())
-        .getAttachBuilder()
-        .setReplicationId(replicationId)
-        .setClusterId(metadata.getClusterId())
-        .addAllAddresses(context.listAddresses());
+        .setAttach(describeSelf());
     context
         .loop()
         .observe(
@@ -199,7 +237,7 @@ final class ReplicationLink {
             this::recordPeerFailure);
   }
 
-  private void applyReport(ReplicationReport report) {
+  private void applyReport(SourceMirror.Request request, ReplicationReport report) {
     if (!hasOwnReplication(report)) {
       peerFailure =
           "the other cluster has deleted the replication or dropped the table; run 'replication delete' here";
@@ -209,15 +247,17 @@ final class ReplicationLink {
       }
       return;
     }
+    boolean wasStandby = ReplicationRoles.isStandby(table.getInfo());
     putInfo(
         RoleTransitions.applyReport(
             table.getInfo(), report, metadata.getExpiryTimeMillis(), table::findLastLossNumber));
     Replication other = report.getTable().getReplication();
     peerReport = null;
+    fencedReport = null;
     if (other.getGeneration() < getReplication().getGeneration()) {
-      isPeerFenced = other.getRole() == Role.FENCED;
+      fencedReport = other.getRole() == Role.FENCED ? report : null;
       peerFailure =
-          isPeerFenced
+          fencedReport != null
               ? "the former primary is fenced, and is no standby"
               : "the other table is still in generation " + other.getGeneration();
       return;
@@ -226,17 +266,24 @@ final class ReplicationLink {
       peerFailure = ReplicationRoles.describeReadOnly(table.getInfo());
       return;
     }
-    peerReport = report;
     peerFailure = null;
     if (ReplicationRoles.isSource(table.getInfo())) {
-      StandbyRecord.Builder standby = report.getStandby().toBuilder();
-      // After a rollback, the standby's position may be one of a lost future.
-      if (metadata.getTickTerms().findTermId(standby.getPosition()) != standby.getTermId()) {
-        standby.clearPosition().clearTermId();
-      }
-      metadata.putStandbyRecord(table, standby.build());
+      peerReport = report;
+      evidence.recordReport(report);
       return;
     }
+    if (!wasStandby) {
+      return; // The request has the positions of the previous generation.
+    }
+    if (ReplicationRoles.isSource(report.getTable())) {
+      putInfo(mirror.mirrorReport(request, report));
+    }
+    if (getReplication().getSourceRolledBack()) {
+      peerFailure =
+          "the primary was rolled back to an older copy of its disks, so the standby follows neither its rows nor its options; promote the standby with --force, or drop and create it again";
+      return;
+    }
+    peerReport = report;
     purges.recordSource(report);
     if (role == Role.SWITCHING
         && endPosition == 0
@@ -256,10 +303,14 @@ final class ReplicationLink {
       record.setStandby(
           StandbyRecord.newBuilder()
               .setWatermarkMillis(replication.getHandover().getWatermarkMillis())
+              .setMirroredPosition(replication.getHandover().getPosition())
+              .setMirroredTermId(replication.getHandover().getTermId())
               .setPurgedVersion(
                   replication.hasHandover() ? replication.getSourcePurgeVersion() : 0));
       restartProgress();
       purges = new StandbyPurges(context, table);
+      mirror = new SourceMirror(context, table);
+      evidence = new StandbyEvidence(metadata, table);
       peerReport = null;
     }
     metadata.putTable(record);
@@ -292,7 +343,7 @@ final class ReplicationLink {
       long watermarkMillis =
           Longs.min(
               summary.watermarkMillis(),
-              Math.max(peerReportMillis, table.record.getStandby().getWatermarkMillis()),
+              Math.max(mirror.getCompleteMillis(), table.record.getStandby().getWatermarkMillis()),
               peerReport.getTimeMillis());
       metadata.putStandbyRecord(
           table, table.record.getStandby().toBuilder().setWatermarkMillis(watermarkMillis).build());
@@ -306,27 +357,27 @@ final class ReplicationLink {
           stored.toBuilder().setPosition(summary.position()).setTermId(summary.termId()).build());
     }
     try {
-      if (summary.isComplete()) {
-        purges.startDuePurge(role == Role.PROMOTING ? Long.MAX_VALUE : summary.position());
-      }
+      purges.startDuePurge(findConfirmedPosition(summary));
       purges.pollPurge();
+      if (role == Role.SWITCHING) {
+        advanceSwitchover(summary);
+      } else if (role == Role.PROMOTING) {
+        advancePromotion(summary);
+      }
     } catch (RpcException e) {
       LOG.debug("The purge of table '{}' waits: {}", table.describeName(), e.getMessage());
-      return;
-    }
-    if (role == Role.SWITCHING) {
-      advanceSwitchover(summary);
-    } else if (role == Role.PROMOTING) {
-      advancePromotion(summary);
     }
   }
 
+  /** Returns a position that all ranges have reached, and that is in the primary's history. */
+  private long findConfirmedPosition(StandbyProgress.Summary summary) {
+    return peerReport != null && summary.isComplete()
+        ? Math.min(summary.position(), peerReport.getStandby().getPosition())
+        : 0;
+  }
+
   private void advanceSwitchover(StandbyProgress.Summary summary) {
-    // The primary reports the standby's position only if that is in its own history.
-    if (endPosition != 0
-        && peerReport != null
-        && summary.isComplete()
-        && Math.min(summary.position(), peerReport.getStandby().getPosition()) >= endPosition) {
+    if (endPosition != 0 && findConfirmedPosition(summary) >= endPosition) {
       setRole(Role.PROMOTING, getReplication().getSwitchToken());
     } else if (context.loop().getMonotonicNanos() - roleStartNanos
         > MILLISECONDS.toNanos(2 * MAX_SWITCH_LAG_MILLIS)) {
@@ -341,7 +392,7 @@ final class ReplicationLink {
   }
 
   /** A server may begin a copy until it learns of this role, so only later answers count. */
-  private void advancePromotion(StandbyProgress.Summary summary) {
+  private void advancePromotion(StandbyProgress.Summary summary) throws RpcException {
     if (!isProgressFinal) {
       isProgressFinal =
           TableChangeEnforcer.findWaitReason(metadata, table.getInfo().getMapVersion()) == null;
@@ -351,6 +402,7 @@ final class ReplicationLink {
     } else if (summary.copyingCount() > 0) {
       abortPromotion(describeCopy(summary));
     } else if (summary.isComplete()) {
+      purges.startDuePurge(Long.MAX_VALUE); // No further delete can arrive.
       finishPromotion();
     }
   }
@@ -376,6 +428,7 @@ final class ReplicationLink {
             .setSourcePurgeVersion(info.getPurgeVersion())
             .setKnownLossNumber(table.findLastLossNumber())
             .clearRetentionTimeMillis()
+            .clearSourceRolledBack()
             .clearLossWindowStartMillis()
             .clearHandover();
     if (next.getSwitchToken() == 0) {
@@ -440,7 +493,60 @@ final class ReplicationLink {
 
   /** Returns whether a forced promotion has replaced a primary that is not known to be fenced. */
   boolean mayHaveActivePredecessor() {
-    return getReplication().getLossWindowStartMillis() != 0 && !isPeerFenced;
+    return getReplication().getLossWindowStartMillis() != 0 && fencedReport == null;
+  }
+
+  /**
+   * Returns why the peer does not enforce the options that the table had at {@code mapVersion}, or
+   * null. A replaced primary keeps its lifetimes and gains no grant, so only a revocation waits for
+   * it.
+   */
+  @Nullable String findMirrorWait(long mapVersion, boolean isRevocation) throws RpcException {
+    TableInfo info = table.getInfo();
+    TableCommands.requireValid(
+        role != Role.FENCED,
+        ReplicationRoles.describeReadOnly(info) + "; repeat the command there");
+    if (!ReplicationRoles.isSource(info)) {
+      return null; // A switchover has handed the options over.
+    }
+    if (getReplication().getLossWindowStartMillis() == 0 && fencedReport == null) {
+      return evidence.enforcesOptions(mapVersion)
+          ? null
+          : "the change has taken effect in this cluster, but is incomplete, because the standby has not confirmed it: %s; repeat the command once the standby follows again, or in the standby's cluster after its promotion"
+              .formatted(describePeerProblem());
+    }
+    return !isRevocation || (fencedReport != null && enforcesRevocations(fencedReport))
+        ? null
+        : "the change has taken effect in this cluster, but is incomplete, because the former primary may still serve reads under the old grants: %s; repeat the command once it is reachable, or run 'replication delete --force' if it is gone for good"
+            .formatted(describePeerProblem());
+  }
+
+  private boolean enforcesRevocations(ReplicationReport fenced) {
+    TableOptions options = fenced.getTable().getOptions();
+    return fenced.getDrained()
+        && RoleTransitions.restrictGrants(options, table.getInfo().getOptions()).equals(options);
+  }
+
+  /** Returns the standby's part of the result of a purge, or what that waits for. */
+  PurgeStatus pollStandbyPurge(long version, long requestPosition) {
+    PurgeStatus status = evidence.pollPurge(version, requestPosition);
+    if (status != null) {
+      return status;
+    }
+    long lagMillis =
+        metadata.getExpiryTimeMillis() - table.record.getStandby().getWatermarkMillis();
+    return PurgeStatus.newBuilder()
+        .setWait(
+            PurgeWait.newBuilder()
+                .setReason("the standby has not purged the table yet: " + describePeerProblem())
+                .setProgressing(lagMillis < MAX_PURGE_LAG_MILLIS))
+        .build();
+  }
+
+  private String describePeerProblem() {
+    String problem =
+        peerReport == null || peerFailure != null ? findPeerProblem() : peerReport.getProblem();
+    return Strings.isNullOrEmpty(problem) ? "see 'rowshard replication status'" : problem;
   }
 
   void addToReport(ReplicationReport.Builder report) {
@@ -454,7 +560,10 @@ final class ReplicationLink {
               summary.copyingCount()
                   + (summary.watermarkMillis() == 0 ? summary.unknownCount() : 0))
           .setProblem(summary.problem());
+      mirror.addToReport(report);
+      purges.addToReport(report);
     } else if (peerReport != null) {
+      evidence.addToReport(report);
       report
           .setCopyingRangeCount(peerReport.getCopyingRangeCount())
           .setProblem(peerReport.getProblem());

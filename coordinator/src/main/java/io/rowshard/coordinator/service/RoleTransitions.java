@@ -1,10 +1,18 @@
 package io.rowshard.coordinator.service;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.Replication;
 import io.rowshard.protocol.proto.Replication.Role;
 import io.rowshard.protocol.proto.ReplicationReport;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.TableInfoOrBuilder;
+import io.rowshard.protocol.proto.TableOptions;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 
 /**
@@ -45,12 +53,29 @@ final class RoleTransitions {
     if (own.getRole() == Role.PRIMARY) {
       own.clearRetentionTimeMillis();
     }
-    if (peer.getGeneration() == own.getGeneration()
-        && ReplicationRoles.isStandby(next.build())
-        && ReplicationRoles.isSource(report.getTable())) {
-      return mirrorSource(next.build(), report);
+    if (own.getRole() == Role.FENCED) {
+      next.setOptions(restrictGrants(table.getOptions(), report.getTable().getOptions()));
     }
     return next.build();
+  }
+
+  /** A fenced table still serves reads, so it loses each grant that its successor lacks. */
+  static TableOptions restrictGrants(TableOptions fenced, TableOptions successor) {
+    Set<String> writers = intersectNames(fenced.getWritersList(), successor.getWritersList());
+    List<String> blindWriters = new ArrayList<>(fenced.getBlindWritersList());
+    blindWriters.addAll(successor.getBlindWritersList());
+    return fenced.toBuilder()
+        .clearReaders()
+        .addAllReaders(intersectNames(fenced.getReadersList(), successor.getReadersList()))
+        .clearWriters()
+        .addAllWriters(writers)
+        .clearBlindWriters()
+        .addAllBlindWriters(intersectNames(writers, blindWriters))
+        .build();
+  }
+
+  private static Set<String> intersectNames(Collection<String> first, Collection<String> second) {
+    return Sets.intersection(ImmutableSet.copyOf(first), ImmutableSet.copyOf(second));
   }
 
   /** Only a table that has drained for the successor's switchover has the same data as that. */
@@ -83,15 +108,17 @@ final class RoleTransitions {
     }
   }
 
-  /** Returns {@code standby} with the options, grants, schema and expiry rules of its primary. */
-  static TableInfo mirrorSource(TableInfo standby, ReplicationReport report) {
+  static boolean hasSchema(TableInfoOrBuilder standby, TableInfo source) {
+    return standby.getSchema().equals(source.getSchema())
+        && standby.getColumnPrefixesList().equals(source.getColumnPrefixesList());
+  }
+
+  /** Returns {@code standby} with the options, grants and expiry rules of its primary. */
+  static TableInfo mirrorOptions(TableInfo standby, ReplicationReport report) {
     TableInfo source = report.getTable();
     TableInfo.Builder next =
         standby.toBuilder()
             .setOptions(source.getOptions())
-            .setSchema(source.getSchema())
-            .clearColumnPrefixes()
-            .addAllColumnPrefixes(source.getColumnPrefixesList())
             .setExpiredBeforeMillis(
                 Math.max(standby.getExpiredBeforeMillis(), source.getExpiredBeforeMillis()))
             .setKeysExpiredBeforeMillis(

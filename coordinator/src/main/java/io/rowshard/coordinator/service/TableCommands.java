@@ -294,7 +294,7 @@ final class TableCommands {
               ? table.getInfo().toBuilder()
               : recordCutoffs(table.getInfo());
       metadata.putTable(
-          table.record.toBuilder()
+          PurgePeers.recordPeer(table.record)
               .setPurgeUnfinished(true)
               .setPurgeFollowsMarkers(followsMarkers)
               .setPurgePrecedesExpiry(isExpiryLate(table.getInfo(), timeMillis))
@@ -303,14 +303,18 @@ final class TableCommands {
     }
   }
 
-  /** Only the primary's purge covers both clusters. A table can become a standby during its own. */
+  /** Only the primary's purge covers both clusters. A table can lose that role during its own. */
   void requireNoPrimary(String name) throws RpcException {
     Table table = metadata.getTable(name);
-    if (table != null && ReplicationRoles.isStandby(table.getInfo())) {
+    if (table != null
+        && table.getInfo().hasReplication()
+        && !ReplicationRoles.isSource(table.getInfo())) {
       throw new RpcException(
           Code.INVALID_ARGUMENT,
           ReplicationRoles.describeReadOnly(table.getInfo())
-              + "; purge the table there, which purges this standby too");
+              + (ReplicationRoles.isStandby(table.getInfo())
+                  ? "; purge the table there, which purges this standby too"
+                  : "; run 'replication rejoin' here, and purge the table there, which then purges both"));
     }
   }
 

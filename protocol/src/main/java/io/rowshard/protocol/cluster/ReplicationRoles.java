@@ -20,7 +20,9 @@ public final class ReplicationRoles {
 
   /** Returns whether the owners of {@code table} apply the peer's changes. */
   public static boolean appliesChanges(TableInfo table) {
-    return table.hasReplication() && hasRole(table, Role.STANDBY, Role.SWITCHING);
+    return table.hasReplication()
+        && hasRole(table, Role.STANDBY, Role.SWITCHING)
+        && !table.getReplication().getSourceRolledBack();
   }
 
   /** Returns whether the data of {@code table} comes from its peer. */

@@ -33,6 +33,11 @@ public record TickTerms(List<TickTerm> terms) {
         : Positions.getTickStart(terms.get(count).getFirstTick());
   }
 
+  /** Returns the term of {@code position}, if there is one, and all later terms. */
+  public List<TickTerm> listTermsFrom(long position) {
+    return terms.subList(Math.max(0, countTermsUpTo(position) - 1), terms.size());
+  }
+
   private int countTermsUpTo(long position) {
     int count = terms.size();
     while (count > 0 && terms.get(count - 1).getFirstTick() > Positions.getTick(position)) {

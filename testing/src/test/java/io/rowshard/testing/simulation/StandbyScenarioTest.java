@@ -275,7 +275,9 @@ class StandbyScenarioTest extends StandbyScenario {
     createStandby();
     simulation.await(admin.flushTable(TABLE));
     partitionSites();
-    simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofHours(1))));
+    assertFailure(
+        primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofHours(1))),
+        "has taken effect in this cluster");
     simulation.runFor(Duration.ofMinutes(2));
     simulation.await(admin.flushTable(TABLE));
     primary.network.heal();
@@ -325,7 +327,9 @@ class StandbyScenarioTest extends StandbyScenario {
     createStandby();
     simulation.await(admin.createSnapshot("monday", List.of(TABLE)));
     simulation.await(primary.getAdmin().startPurge(TABLE));
-    assertFailure(primary.getAdmin().finishPurge(TABLE, progress -> {}), "the standby, where");
+    assertFailure(
+        primary.getAdmin().finishPurge(TABLE, progress -> {}),
+        "in the standby's cluster, the snapshots [monday]");
     simulation.await(admin.restoreSnapshot("monday", TABLE, "restored"));
     simulation.await(client.write(new Put("restored", KEY).add("value", KEY)));
     simulation.await(admin.deleteSnapshot("monday"));
@@ -578,7 +582,9 @@ class StandbyScenarioTest extends StandbyScenario {
     simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofSeconds(30))));
     createStandby();
     partitionSites();
-    simulation.await(primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofHours(1))));
+    assertFailure(
+        primary.getAdmin().alterTable(TABLE, createOptions(Duration.ofHours(1))),
+        "has taken effect in this cluster");
     simulation.runFor(Duration.ofMinutes(2));
     assertFailure(admin.startPurge(TABLE), "purge the table there");
     simulation.runFor(Duration.ofSeconds(10));

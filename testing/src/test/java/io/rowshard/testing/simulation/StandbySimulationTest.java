@@ -49,7 +49,7 @@ class StandbySimulationTest {
         replaceUses(
             "coordinator.service.ReplicationLink",
             "advanceSwitchover",
-            "min",
+            "findConfirmedPosition",
             "$_ = Long.MAX_VALUE;")),
     WATERMARK_OF_THE_REPORT(
         replaceUses(

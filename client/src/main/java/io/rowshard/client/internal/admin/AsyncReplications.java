@@ -2,6 +2,7 @@ package io.rowshard.client.internal.admin;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.client.ErrorCode;
@@ -25,12 +26,11 @@ import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.runtime.Address;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -47,12 +47,6 @@ public final class AsyncReplications {
   private final CommandRunner runner;
   private final Supplier<Cluster> cluster;
   private final ServerCalls serverCalls;
-
-  /**
-   * The table that each name denoted at its first wait. After a rejoin and a switchover, the name
-   * denotes a primary without the writes of the loss window. Confined to the event loop.
-   */
-  private final Map<String, Integer> awaitedTableIds = new HashMap<>();
 
   AsyncReplications(AsyncAdmin admin, Supplier<Cluster> cluster, ServerCalls serverCalls) {
     this.admin = admin;
@@ -83,10 +77,6 @@ public final class AsyncReplications {
         askServer(operation);
         return;
       }
-      TableInfo cached = cluster.get().cache().getTable(table);
-      if (cached != null) {
-        awaitedTableIds.putIfAbsent(table, cached.getTableId());
-      }
       operation.refreshTables(
           () -> {
             TableInfo info = cluster.get().cache().getTable(table);
@@ -94,7 +84,8 @@ public final class AsyncReplications {
               operation.fail(ErrorCode.TABLE_NOT_FOUND, "the table does not exist");
               return;
             }
-            int awaitedTableId = awaitedTableIds.computeIfAbsent(table, name -> info.getTableId());
+            int awaitedTableId =
+                cluster.get().firstTableIds().recordTableId(table, info.getTableId());
             if (awaitedTableId != info.getTableId()) {
               operation.fail(
                   ErrorCode.TABLE_NOT_FOUND,
@@ -178,7 +169,33 @@ public final class AsyncReplications {
 
   public CompletableFuture<ReplicationVerification> verifyReplication(String table) {
     return new StandbyVerifier(runner, cluster, serverCalls, requireNonNull(table, "table"))
-        .verifyTable();
+        .verifyTable()
+        .thenCompose(result -> awaitMirror(table).thenApply(unused -> result));
+  }
+
+  /** Completes once the standby has the options, grants and schema of a later report. */
+  private CompletableFuture<Void> awaitMirror(String table) {
+    AtomicLong firstAnswerNanos = new AtomicLong(Long.MAX_VALUE);
+    return runner.runOperation(
+        "verifyReplication of table=" + table,
+        operation -> {
+          long sendNanos = runner.getNowNanos();
+          fetchReport(
+              operation,
+              table,
+              report -> {
+                long startNanos =
+                    firstAnswerNanos.accumulateAndGet(runner.getNowNanos(), Math::min);
+                if (report.getMirrorAgeMillis() <= NANOSECONDS.toMillis(sendNanos - startNanos)) {
+                  operation.complete(null);
+                } else {
+                  operation.pollAgain(
+                      POLL_INTERVAL_NANOS,
+                      "the standby does not follow the primary's options, grants and schema: "
+                          + report.getProblem());
+                }
+              });
+        });
   }
 
   /** Replaces a fenced table with a standby, and returns the name of its snapshot. */

@@ -267,7 +267,8 @@ public interface AsyncTableCommands {
   default CompletableFuture<Void> grant(
       String table, String identity, Set<Permission> permissions) {
     Set<Permission> granted = Set.copyOf(permissions);
-    return changeGrant("grant", table, identity, current -> current.addAll(granted));
+    return changeGrant(
+        "grant", table, identity, /* onlyAdds= */ true, current -> current.addAll(granted));
   }
 
   default CompletableFuture<Void> revoke(
@@ -276,7 +277,8 @@ public interface AsyncTableCommands {
     if (revoked.contains(Permission.WRITE)) {
       revoked.add(Permission.UPDATE);
     }
-    return changeGrant("revoke", table, identity, current -> current.removeAll(revoked));
+    return changeGrant(
+        "revoke", table, identity, /* onlyAdds= */ false, current -> current.removeAll(revoked));
   }
 
   default CompletableFuture<List<TableDescription>> listTables() {
@@ -303,7 +305,11 @@ public interface AsyncTableCommands {
   }
 
   private CompletableFuture<Void> changeGrant(
-      String verb, String table, String identity, Consumer<Set<Permission>> change) {
+      String verb,
+      String table,
+      String identity,
+      boolean onlyAdds,
+      Consumer<Set<Permission>> change) {
     return changeTable(
         verb,
         table,
@@ -326,6 +332,7 @@ public interface AsyncTableCommands {
                       .setRead(permissions.contains(Permission.READ))
                       .setWrite(hasWrite)
                       .setUpdate(hasUpdate)
+                      .setOnlyAdds(onlyAdds)
                       .setRevokesUpdate(hasWrite && hadUpdate && !hasUpdate));
         });
   }

@@ -51,6 +51,10 @@ final class CommandRunner {
     return serverCalls;
   }
 
+  long getNowNanos() {
+    return context.getNowNanos();
+  }
+
   LocationCache getCache() {
     return cluster.get().cache();
   }

@@ -1,5 +1,7 @@
 package io.rowshard.client.internal.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.rowshard.protocol.proto.PurgeStatus;
 import java.time.Instant;
 import java.util.StringJoiner;
@@ -11,6 +13,26 @@ final class PurgeRemainders {
 
   /** Returns what may still hold purged data, or null if the purge is complete. */
   static @Nullable String describeRemainder(PurgeStatus status) {
+    StringJoiner remainders = new StringJoiner("; ");
+    String own = describeClusterRemainder(status);
+    if (own != null) {
+      remainders.add(own);
+    }
+    if (status.getFormerPeerAddressesCount() > 0) {
+      remainders.add(
+          "the cluster at %s may still hold purged data, because its replication has ended since the purge began; purge the table there unless that cluster is gone, and then here without --resume"
+              .formatted(String.join(",", status.getFormerPeerAddressesList())));
+    } else if (status.getStandbyIncomplete()) {
+      remainders.add(
+          "in the standby's cluster, "
+              + requireNonNullElse(
+                  describeClusterRemainder(status.getStandby()),
+                  "a snapshot, an unreachable server or a delete marker may still hold purged data"));
+    }
+    return remainders.length() == 0 ? null : remainders.toString();
+  }
+
+  private static @Nullable String describeClusterRemainder(PurgeStatus status) {
     StringJoiner holders = new StringJoiner(" and ");
     if (status.getSnapshotNamesCount() > 0) {
       holders.add("the snapshots " + status.getSnapshotNamesList());
@@ -22,9 +44,7 @@ final class PurgeRemainders {
       holders.add(
           "the table's delete markers, which must hide delayed puts until %s,"
               .formatted(Instant.ofEpochMilli(status.getMarkersExpiryMillis())));
-    } else if (status.getStandbyIncomplete()) {
-      holders.add("the standby, where 'table purge' names the cause,");
-    } else if (status.getPrecedesExpiry()) {
+    } else if (status.getPrecedesExpiry() && !status.getStandbyIncomplete()) {
       holders.add(
           "the table, whose expiry has not caught up with the clocks since an outage (see 'rowshard confirm-time'),");
     }

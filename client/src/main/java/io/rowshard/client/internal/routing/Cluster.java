@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's view of the cluster, shared by its writes, reads and administrative calls. */
 public record Cluster(
-    LocationCache cache, ServerChannels channels, ClusterClock clock, Locator locator) {
+    LocationCache cache,
+    ServerChannels channels,
+    ClusterClock clock,
+    Locator locator,
+    FirstTableIds firstTableIds) {
 
   public static Cluster create(
       ClientContext context,
@@ -23,12 +27,14 @@ public record Cluster(
         bootstrapServers,
         impersonatedClient,
         "",
-        new ClusterClock(context.loop()));
+        new ClusterClock(context.loop()),
+        new FirstTableIds());
   }
 
   /**
-   * Returns a view of the same cluster that shares only the clock, whose deadlines never fall. It
-   * also bootstraps from the known servers, since those in {@code bootstrapServers} may be gone.
+   * Returns a view of the same cluster that shares only the first table IDs and the clock, whose
+   * deadlines never fall. It also bootstraps from the known servers, since those in {@code
+   * bootstrapServers} may be gone.
    */
   public Cluster recreate(
       ClientContext context,
@@ -39,7 +45,14 @@ public record Cluster(
         Stream.concat(bootstrapServers.stream(), channels.getKnownServers().stream())
             .distinct()
             .toList();
-    return create(context, network, servers, impersonatedClient, channels.getClusterId(), clock);
+    return create(
+        context,
+        network,
+        servers,
+        impersonatedClient,
+        channels.getClusterId(),
+        clock,
+        firstTableIds);
   }
 
   private static Cluster create(
@@ -48,7 +61,8 @@ public record Cluster(
       List<Address> bootstrapServers,
       @Nullable String impersonatedClient,
       String clusterId,
-      ClusterClock clock) {
+      ClusterClock clock,
+      FirstTableIds firstTableIds) {
     ClusterNetwork clusterNetwork = ClusterNetwork.createForClient(network);
     if (impersonatedClient != null) {
       clusterNetwork.impersonateClient(impersonatedClient);
@@ -58,6 +72,7 @@ public record Cluster(
     LocationCache cache = new LocationCache(clusterNetwork::setFallbackHost);
     ServerChannels channels =
         new ServerChannels(context.loop(), clusterNetwork, bootstrapServers, cache);
-    return new Cluster(cache, channels, clock, new Locator(context, cache, channels, clock));
+    return new Cluster(
+        cache, channels, clock, new Locator(context, cache, channels, clock), firstTableIds);
   }
 }
