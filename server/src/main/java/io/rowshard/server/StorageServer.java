@@ -123,7 +123,7 @@ public final class StorageServer {
             new Quotas(loop, map, registry),
             new TransferLimiter(budget.responses()),
             metrics,
-            new LoadMonitor(registry, map, delays, incarnation));
+            new LoadMonitor(registry, map, delays, config.rangeMemoryBytes(), incarnation));
     MapService mapService =
         new MapService(
             context.loop(),

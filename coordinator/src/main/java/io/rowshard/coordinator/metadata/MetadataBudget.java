@@ -5,6 +5,7 @@ import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps the metadata within a coordinator's heap. Every coordinator holds all of it, so metadata
@@ -39,7 +40,7 @@ public final class MetadataBudget {
   private static final double AUDIT_HEAP_SHARE = 0.04;
 
   private final long heapBytes;
-  private final ServerRangeBudget serverBudget = new ServerRangeBudget();
+  private final ServerRangeBudget serverBudget;
   private long recordCount;
 
   /** Without the manifests of ranges. */
@@ -48,8 +49,9 @@ public final class MetadataBudget {
   private long rangeCount;
   private long manifestBytes;
 
-  MetadataBudget(long heapBytes) {
+  MetadataBudget(long heapBytes, LongSupplier mapBytes) {
     this.heapBytes = heapBytes;
+    serverBudget = new ServerRangeBudget(mapBytes);
   }
 
   /** Adds a record, or with a {@code sign} of -1 removes it. */

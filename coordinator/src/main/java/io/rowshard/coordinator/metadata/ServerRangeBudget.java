@@ -3,16 +3,20 @@ package io.rowshard.coordinator.metadata;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.math.LongMath;
+import io.rowshard.protocol.cluster.MapHeap;
 import io.rowshard.protocol.cluster.RangeHeap;
 import io.rowshard.protocol.proto.MetadataPressure;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps the objects of all ranges within the servers' heaps, also after the loss of a machine or
@@ -23,6 +27,9 @@ import java.util.function.Function;
  *
  * <p>Tables may also borrow most of the servers' session memory. Compaction aims to return it. It
  * cannot remove a range's last run, so that run is reserved below the limit at which writes stop.
+ *
+ * <p>Every server also holds the whole cluster map, so that counts once for each survivor. It
+ * limits only what is added, because neither compaction nor a refused write makes the map smaller.
  */
 public final class ServerRangeBudget {
   /** Compaction aims below the share at which ranges borrow memory. */
@@ -55,7 +62,13 @@ public final class ServerRangeBudget {
   /** The part of {@link #usedBytes} that compaction can reduce. */
   private long openRunBytes;
 
-  ServerRangeBudget() {}
+  private final LongSupplier mapBytes;
+  private long survivorCount;
+
+  /** {@code mapBytes} returns the heap that the cluster map takes on one server. */
+  ServerRangeBudget(LongSupplier mapBytes) {
+    this.mapBytes = mapBytes;
+  }
 
   /** Returns the heap of {@code rangeCount} empty ranges, whose bounds total {@code keyBytes}. */
   public static long estimateEmptyRangeBytes(int rangeCount, long keyBytes) {
@@ -92,7 +105,7 @@ public final class ServerRangeBudget {
             countLargestDomain(members, ServerInfo::getRack),
             countLargestDomain(members, ServerInfo::getMachine));
     // No eviction more than doubles the survivors' load.
-    long survivorCount =
+    survivorCount =
         Math.min(liveOwners.size(), members.size() - Math.min(reserveCount, members.size() / 2));
     List<ServerInfo> reporters =
         liveOwners.stream().filter(server -> server.getRangeMemoryBytes() > 0).toList();
@@ -132,11 +145,16 @@ public final class ServerRangeBudget {
     if (usedBytes > MAX_OVERCOMMIT_FACTOR * capacityBytes) {
       return MetadataPressure.NO_WRITES;
     }
-    return usedBytes + RangeHeap.BYTES_PER_TABLE_RANGE > capacityBytes + borrowableBytes
+    return computeTotalBytes(RangeHeap.BYTES_PER_TABLE_RANGE, 0) > capacityBytes + borrowableBytes
             || computeCompactedBytes(1, RangeHeap.BYTES_PER_TABLE_RANGE)
                 > MAX_COMPACTED_FACTOR * capacityBytes
         ? MetadataPressure.NO_SPLITS
         : MetadataPressure.NO_PRESSURE;
+  }
+
+  /** Returns the heap of the ranges and of the survivors' maps, with the additions to both. */
+  private long computeTotalBytes(long addedBytes, long addedMapBytes) {
+    return usedBytes + addedBytes + survivorCount * (mapBytes.getAsLong() + addedMapBytes);
   }
 
   /** Returns the heap of the ranges and of the added ones, once each of a table has one run. */
@@ -156,24 +174,42 @@ public final class ServerRangeBudget {
     return (int) (freeBytes / Math.max(1, tableRangeCount) / RangeHeap.BYTES_PER_RUN);
   }
 
-  /** Fails unless {@code addedRangeCount} ranges with an estimate of {@code addedBytes} fit. */
-  public void checkCapacity(int addedRangeCount, long addedBytes) throws RpcException {
-    checkLimit(usedBytes + addedBytes, admittedBytes);
+  /**
+   * Fails unless {@code addedRangeCount} ranges with an estimate of {@code addedBytes} fit, and
+   * {@code addedMapBytes} on every server.
+   */
+  public void checkCapacity(int addedRangeCount, long addedBytes, long addedMapBytes)
+      throws RpcException {
+    checkLimit(computeTotalBytes(addedBytes, addedMapBytes), admittedBytes);
     checkLimit(
         computeCompactedBytes(addedRangeCount, addedBytes),
         (long) (MAX_COMPACTED_FACTOR * admittedSnapshotBytes));
   }
 
   /** Snapshots borrow no memory, because retained ones would keep it and leave tables none. */
-  public void checkSnapshotCapacity(long addedBytes) throws RpcException {
+  public void checkSnapshotCapacity(long addedBytes, long addedMapBytes) throws RpcException {
     checkLimit(usedBytes + addedBytes, admittedSnapshotBytes);
+    checkLimit(computeTotalBytes(addedBytes, addedMapBytes), admittedBytes);
+  }
+
+  /**
+   * Fails if the entry of an existing table grows beyond the servers' memory. Grants, schemas and
+   * quotas still fit when new tables do not, up to the limit at which ranges would stop writes.
+   */
+  public void checkTableChange(TableInfo previous, TableInfo changed) throws RpcException {
+    long addedMapBytes = MapHeap.estimateTableBytes(changed) - MapHeap.estimateTableBytes(previous);
+    if (addedMapBytes > 0) {
+      checkLimit(
+          computeTotalBytes(0, addedMapBytes),
+          LongMath.saturatedMultiply(MAX_OVERCOMMIT_FACTOR, admittedSnapshotBytes));
+    }
   }
 
   private static void checkLimit(long requiredBytes, long limitBytes) throws RpcException {
     if (requiredBytes > limitBytes) {
       throw new RpcException(
           Code.RESOURCE_EXHAUSTED,
-          ("the ranges of all tables and snapshots would need %d bytes of server memory, but %d"
+          ("all tables, snapshots and their ranges would need %d bytes of server memory, but %d"
                   + " are available after a failover; delete a snapshot or table, add servers,"
                   + " or raise the setting 'memory' on all servers")
               .formatted(requiredBytes, limitBytes));

@@ -17,6 +17,7 @@ import io.rowshard.coordinator.placement.FileMover;
 import io.rowshard.coordinator.replica.ReplicaOperation;
 import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.MapHeap;
 import io.rowshard.protocol.cluster.RangeHeap;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.AdminResponse;
@@ -509,7 +510,10 @@ public final class AdminService {
     metadata
         .getBudget()
         .getServerBudget()
-        .checkCapacity(1, RangeHeap.estimateTableRangeBytes(range.decodeRecord()));
+        .checkCapacity(
+            1,
+            RangeHeap.estimateTableRangeBytes(range.decodeRecord()),
+            MapHeap.estimateRouteBytes(1, command.getSplitKey().size()));
     Range.Split split = new Range.Split(command.getSplitKey());
     if (!split.key().isEmpty() && !Range.isStrictlyInside(range.decodeRecord(), split.key())) {
       throw new RpcException(

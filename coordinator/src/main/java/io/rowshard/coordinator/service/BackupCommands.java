@@ -159,7 +159,7 @@ final class BackupCommands {
     metadata
         .getBudget()
         .getServerBudget()
-        .checkSnapshotCapacity(RangeHeap.estimateSnapshotRangeBytes(range));
+        .checkSnapshotCapacity(RangeHeap.estimateSnapshotRangeBytes(range), /* addedMapBytes= */ 0);
     metadata.createRange(
         SnapshotAttempt.copyRange(range, range.getManifest(), table),
         chooseOwner(command.getServerId()));

@@ -74,6 +74,7 @@ final class ConditionalTableChanges {
         TableCommands.countSchemaBytes(info) - TableCommands.countSchemaBytes(table.getInfo());
     if (addedBytes > 0) {
       metadata.getBudget().checkCapacity(0, addedBytes);
+      tables.checkServerCapacity(table, info);
     }
     if (info.hasReplication()
         && !Set.copyOf(info.getColumnPrefixesList())

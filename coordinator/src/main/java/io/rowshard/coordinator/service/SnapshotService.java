@@ -15,6 +15,7 @@ import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.cluster.Manifests;
+import io.rowshard.protocol.cluster.MapHeap;
 import io.rowshard.protocol.cluster.RangeHeap;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.cluster.TableOrigins;
@@ -144,7 +145,9 @@ public final class SnapshotService {
     metadata
         .getBudget()
         .getServerBudget()
-        .checkSnapshotCapacity(sumEstimates(sources, RangeHeap::estimateSnapshotRangeBytes));
+        .checkSnapshotCapacity(
+            sumEstimates(sources, RangeHeap::estimateSnapshotRangeBytes),
+            estimateEntryBytes(sources));
     attempt =
         new SnapshotAttempt(
             loop,
@@ -173,6 +176,10 @@ public final class SnapshotService {
     metadata
         .getBudget()
         .checkCapacity(ranges.size(), ranges.stream().mapToLong(Range::getRecordBytes).sum());
+  }
+
+  private static long estimateEntryBytes(List<Table> sources) {
+    return sources.stream().map(Table::getInfo).mapToLong(MapHeap::estimateTableBytes).sum();
   }
 
   private static long sumEstimates(List<Table> sources, ToLongFunction<RangeRecord> estimator) {
@@ -362,7 +369,10 @@ public final class SnapshotService {
         .getServerBudget()
         .checkCapacity(
             sources.stream().mapToInt(table -> table.ranges.size()).sum(),
-            sumEstimates(sources, RangeHeap::estimateTableRangeBytes));
+            sumEstimates(sources, RangeHeap::estimateTableRangeBytes),
+            estimateEntryBytes(sources)
+                + sumEstimates(
+                    sources, range -> MapHeap.estimateRouteBytes(1, range.getStartKey().size())));
     tables.checkCanAddTables(baseVersion);
   }
 

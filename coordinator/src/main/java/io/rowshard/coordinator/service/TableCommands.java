@@ -9,6 +9,7 @@ import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.MapHeap;
 import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.cluster.TableOrigins;
@@ -68,7 +69,9 @@ final class TableCommands {
         .getServerBudget()
         .checkCapacity(
             splitKeys.size() + 1,
-            ServerRangeBudget.estimateEmptyRangeBytes(splitKeys.size() + 1, keyBytes));
+            ServerRangeBudget.estimateEmptyRangeBytes(splitKeys.size() + 1, keyBytes),
+            MapHeap.estimateTableBytes(info.build())
+                + MapHeap.estimateRouteBytes(splitKeys.size() + 1, keyBytes / 2));
     checkCanAddTables(baseVersion);
     Table table = addTable(info, command.getToken());
     assigner.createRanges(table, splitKeys);
@@ -218,21 +221,21 @@ final class TableCommands {
         metadata.getClusterVersion().isEnabled(Feature.UPDATE_GRANT)
             && command.getWrite()
             && (command.hasUpdate() ? !command.getUpdate() : wasBlind);
-    if ((isBlind && !wasBlind)
-        || (command.getRead() && !options.getReadersList().contains(name))
-        || (command.getWrite() && !options.getWritersList().contains(name))) {
-      metadata.getBudget().checkCapacity(0, 3L * command.getSerializedSize());
-    }
-    updateOptions(
-        table,
-        baseVersion,
+    TableOptions.Builder changed =
         options.toBuilder()
             .clearReaders()
             .addAllReaders(setMembership(options.getReadersList(), name, command.getRead()))
             .clearWriters()
             .addAllWriters(setMembership(options.getWritersList(), name, command.getWrite()))
             .clearBlindWriters()
-            .addAllBlindWriters(setMembership(options.getBlindWritersList(), name, isBlind)));
+            .addAllBlindWriters(setMembership(options.getBlindWritersList(), name, isBlind));
+    if ((isBlind && !wasBlind)
+        || (command.getRead() && !options.getReadersList().contains(name))
+        || (command.getWrite() && !options.getWritersList().contains(name))) {
+      metadata.getBudget().checkCapacity(0, 3L * command.getSerializedSize());
+      checkServerCapacity(table, table.getInfo().toBuilder().setOptions(changed));
+    }
+    updateOptions(table, baseVersion, changed);
   }
 
   void setQuota(AdminRequest.SetQuota command, long baseVersion) throws RpcException {
@@ -246,9 +249,16 @@ final class TableCommands {
           "one of rows_per_second=%d and bytes_per_second=%d must be positive, and the other 0"
               .formatted(quota.getRowsPerSecond(), quota.getBytesPerSecond()));
       info.setQuota(quota);
+      if (!table.getInfo().hasQuota()) {
+        checkServerCapacity(table, info);
+      }
     }
     requireUnchanged(table.getInfo().getMapVersion(), baseVersion);
     metadata.putTable(table.record.toBuilder().setTable(info));
+  }
+
+  void checkServerCapacity(Table table, TableInfo.Builder changed) throws RpcException {
+    metadata.getBudget().getServerBudget().checkTableChange(table.getInfo(), changed.build());
   }
 
   private static Set<String> setMembership(List<String> names, String name, boolean member) {

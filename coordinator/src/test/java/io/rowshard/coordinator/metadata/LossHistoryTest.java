@@ -42,7 +42,7 @@ class LossHistoryTest {
   private LossHistory loadHistory() {
     return new LossHistory(
         Map.copyOf(entries),
-        new MetadataBudget(1 << 30),
+        new MetadataBudget(1 << 30, () -> 0),
         (key, value) -> entries.compute(key, (unused, oldValue) -> value));
   }
 }

@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ServerRangeBudgetTest {
   private static final long SERVER_BYTES = 1 << 20;
 
-  private final ServerRangeBudget budget = new ServerRangeBudget();
+  private long mapBytes;
+  private final ServerRangeBudget budget = new ServerRangeBudget(() -> mapBytes);
 
   @ParameterizedTest
   @CsvSource({"6, 1, 5", "3, 1, 4", "6, 3, 4", "6, 2, 3"})
@@ -134,7 +135,7 @@ final class ServerRangeBudgetTest {
     for (; budget.getPressure() == MetadataPressure.NO_PRESSURE; rangeCount++) {
       countRange(createRange(0), /* isInSnapshot= */ false, 1);
     }
-    assertThatThrownBy(() -> budget.checkCapacity(1, RangeHeap.BYTES_PER_TABLE_RANGE))
+    assertThatThrownBy(() -> budget.checkCapacity(1, RangeHeap.BYTES_PER_TABLE_RANGE, 0))
         .hasMessageContaining("'memory' on all servers");
     assertThat(budget.isOvercommitted()).isFalse();
 
@@ -163,9 +164,25 @@ final class ServerRangeBudgetTest {
     assertFreeBytes(2 * SERVER_BYTES - RangeHeap.BYTES_PER_TABLE_RANGE - RangeHeap.BYTES_PER_RUN);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3", "300"})
+  void mapCountsOnEveryServerButStopsNoWrite(int serverCount) {
+    budget.setServers(createServers(serverCount, serverCount, 1));
+    int runBudget = budget.getRunBudget();
+
+    mapBytes = SERVER_BYTES / 4;
+    assertFreeBytes((serverCount - 1) * (SERVER_BYTES - mapBytes));
+    assertThatThrownBy(() -> budget.checkCapacity(0, 0, SERVER_BYTES))
+        .hasMessageContaining("'memory' on all servers");
+
+    mapBytes = 5 * SERVER_BYTES;
+    assertThat(budget.getPressure()).isEqualTo(MetadataPressure.NO_SPLITS);
+    assertThat(budget.getRunBudget()).isEqualTo(runBudget);
+  }
+
   private void assertFreeBytes(long expectedBytes) {
-    assertThatCode(() -> budget.checkCapacity(0, expectedBytes)).doesNotThrowAnyException();
-    assertThatThrownBy(() -> budget.checkCapacity(0, expectedBytes + 1))
+    assertThatCode(() -> budget.checkCapacity(0, expectedBytes, 0)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> budget.checkCapacity(0, expectedBytes + 1, 0))
         .hasMessageContaining("'memory' on all servers");
   }
 

@@ -37,6 +37,7 @@ public final class ClusterMap {
   private PrunedTables prunedTables = PrunedTables.getDefaultInstance();
   private long version;
   private long maxRangeId;
+  private long tableHeapBytes;
 
   public long getVersion() {
     return version;
@@ -74,6 +75,11 @@ public final class ClusterMap {
     return routes.findRoute(rangeId);
   }
 
+  /** Returns the heap that the tables and routes take on a server, which holds all of them. */
+  public long estimateHeapBytes() {
+    return tableHeapBytes + routes.estimateHeapBytes();
+  }
+
   public int getRouteCount() {
     return routes.getRouteCount();
   }
@@ -90,7 +96,7 @@ public final class ClusterMap {
       reindexEntry(previous == null ? 0 : previous.getMapVersion(), server.getMapVersion(), server);
     }
     if (routes.getFreeRowCount() < update.getRoutesCount()) {
-      routes = routes.copy(update.getRoutesCount(), tableId -> true);
+      routes = routes.compact(update.getRoutesCount(), tableId -> true);
     }
     routes.putAll(update.getRoutesList());
     for (RangeRoute route : update.getRoutesList()) {
@@ -99,12 +105,15 @@ public final class ClusterMap {
     for (TableInfo table : update.getTablesList()) {
       TableInfo previous = tables.put(table.getTableId(), table);
       reindexEntry(previous == null ? 0 : previous.getMapVersion(), table.getMapVersion(), table);
+      tableHeapBytes +=
+          MapHeap.estimateTableBytes(table)
+              - (previous == null ? 0 : MapHeap.estimateTableBytes(previous));
     }
     update.getPrunedTablesList().forEach(this::pruneTables);
     if (update.getTablesList().stream().anyMatch(TableInfo::getDropped)
         || update.getPrunedTablesCount() > 0
-        || routes.isMostlyUnused()) {
-      routes = routes.copy(0, tableId -> !isDropped(tableId));
+        || routes.needsCompaction()) {
+      routes = routes.compact(0, tableId -> !isDropped(tableId));
     }
     version = Math.max(version, update.getVersion());
   }
@@ -119,6 +128,7 @@ public final class ClusterMap {
   private void pruneTables(PrunedTables entry) {
     for (TableInfo table : tables.values().stream().filter(createPrunedTest(entry)).toList()) {
       tables.remove(table.getTableId());
+      tableHeapBytes -= MapHeap.estimateTableBytes(table);
       entriesByVersion.remove(table.getMapVersion());
     }
     reindexEntry(prunedTables.getMapVersion(), entry.getMapVersion(), entry);
@@ -138,7 +148,7 @@ public final class ClusterMap {
   /** Returns a page of the entries above {@code sinceVersion}, with the selected tables' routes. */
   public MapUpdate getUpdate(long sinceVersion, Predicate<TableInfo> includeRoutes) {
     if (!routes.isSorted()) {
-      routes = routes.copy(0, tableId -> true);
+      routes = routes.compact(0, tableId -> true);
     }
     MapUpdate.Builder update = MapUpdate.newBuilder();
     long endVersion = addRoutes(update, sinceVersion, includeRoutes);

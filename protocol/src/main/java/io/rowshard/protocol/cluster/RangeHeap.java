@@ -15,8 +15,7 @@ public final class RangeHeap {
 
   /**
    * The copies of a packed manifest or its file IDs. An owner holds a range's bounds once; the
-   * other two are for the start keys of all ranges in its {@link ClusterMap}, and for assignments
-   * in transit.
+   * other two are for assignments in transit, which are encoded and decoded.
    */
   private static final int COPY_COUNT = 3;
 

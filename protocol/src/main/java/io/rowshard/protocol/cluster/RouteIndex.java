@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * which takes about 65 bytes here and no object for the garbage collector to trace.
  *
  * <p>A change appends a row and marks the row that it replaces. The capacity is fixed, and {@link
- * #copy} reclaims the replaced rows.
+ * #compact} reclaims the replaced rows.
  */
 final class RouteIndex {
   private static final int EMPTY_SLOT = -1;
@@ -53,6 +53,11 @@ final class RouteIndex {
   private final byte[][] keyBlocks;
   private int rowCount;
   private int replacedRowCount;
+
+  // The start and end keys of the current routes, and of the replaced rows.
+  private long currentKeyBytes;
+  private long replacedKeyBytes;
+
   private boolean isSorted = true;
 
   RouteIndex(int capacity) {
@@ -81,9 +86,16 @@ final class RouteIndex {
     return versions.length - rowCount;
   }
 
-  /** Returns whether {@link #copy} would free about half of the memory, or more. */
-  boolean isMostlyUnused() {
-    return getRouteCount() < versions.length / 2;
+  long estimateHeapBytes() {
+    return MapHeap.estimateRouteBytes(getRouteCount(), currentKeyBytes);
+  }
+
+  /**
+   * Returns whether most rows are unused, or the replaced rows' keys exceed their part of {@link
+   * #estimateHeapBytes}. A few long keys that move often do the latter long before the former.
+   */
+  boolean needsCompaction() {
+    return getRouteCount() < versions.length / 2 || replacedKeyBytes > estimateHeapBytes() / 4;
   }
 
   /** Returns whether routes were put in order of version, as {@link #findRowAfter} requires. */
@@ -138,7 +150,16 @@ final class RouteIndex {
     if (!isReplaced(row)) {
       replacedRows.set(row);
       replacedRowCount++;
+      int keyBytes = countKeyBytes(row);
+      currentKeyBytes -= keyBytes;
+      replacedKeyBytes += keyBytes;
     }
+  }
+
+  private int countKeyBytes(int row) {
+    return keyOffsets[row + 1]
+        - keyOffsets[row]
+        + endKeys.getOrDefault(row, ByteString.EMPTY).size();
   }
 
   private ByteString getStartKey(int row) {
@@ -182,6 +203,7 @@ final class RouteIndex {
     if (route.hasEndKey()) {
       endKeys.put(row, route.getEndKey());
     }
+    currentKeyBytes += countKeyBytes(row);
     isSorted &= row == 0 || versions[row - 1] < versions[row];
 
     long keyHash = ((long) route.getTableId() << Integer.SIZE) + hashKey(row);
@@ -241,8 +263,11 @@ final class RouteIndex {
   /**
    * Returns a sorted index of the current routes of the tables that {@code tableFilter} accepts. It
    * has {@code minFreeRowCount} free rows, and enough more to amortize the copy.
+   *
+   * <p>This index is unusable afterwards. It releases each block of keys once that is copied,
+   * because the heap need not hold the keys twice.
    */
-  public RouteIndex copy(int minFreeRowCount, IntPredicate tableFilter) {
+  RouteIndex compact(int minFreeRowCount, IntPredicate tableFilter) {
     int[] rows =
         IntStream.range(0, rowCount)
             .filter(row -> !isReplaced(row) && tableFilter.test(tableIds[row]))
@@ -250,8 +275,15 @@ final class RouteIndex {
     IntArrays.mergeSort(rows, (left, right) -> Long.compare(versions[left], versions[right]));
     int requiredCount = rows.length + minFreeRowCount;
     RouteIndex copy = new RouteIndex(requiredCount + requiredCount / 4);
+    int[] uncopiedRowCounts = new int[keyBlocks.length];
+    for (int row : rows) {
+      uncopiedRowCounts[row / BLOCK_ROW_COUNT]++;
+    }
     for (int row : rows) {
       copy.put(getRoute(row));
+      if (--uncopiedRowCounts[row / BLOCK_ROW_COUNT] == 0) {
+        keyBlocks[row / BLOCK_ROW_COUNT] = new byte[0];
+      }
     }
     return copy;
   }

@@ -14,15 +14,19 @@ import io.rowshard.server.range.Range;
 import io.rowshard.storage.ChangeSource;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** One table's meters on one server. A scrape from another thread may see stale values. */
+/**
+ * One table's load on one server, which the registry has while it is exported. A scrape from
+ * another thread may see stale values.
+ */
 final class TableMeters {
   private static final String PREFIX = "rowshard.table.";
 
   private final MeterRegistry registry;
-  private final Tags tags;
-  private final Timer writeLatency;
-  private final List<Meter> meters;
+  private Tags tags = Tags.empty();
+  private @Nullable Timer writeLatency;
+  private List<Meter> meters = List.of();
 
   private long rowCount;
   private long byteCount;
@@ -40,8 +44,11 @@ final class TableMeters {
   private long totalLatencyNanos;
   private long maxLatencyNanos;
 
-  TableMeters(MeterRegistry registry, String tableName) {
+  TableMeters(MeterRegistry registry) {
     this.registry = registry;
+  }
+
+  void register(String tableName) {
     tags = Tags.of("table", tableName);
     writeLatency = ServerMetrics.buildWriteLatencyTimer(PREFIX).tags(tags).register(registry);
     meters =
@@ -87,7 +94,9 @@ final class TableMeters {
     requestCount++;
     totalLatencyNanos += latencyNanos;
     maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
-    writeLatency.record(latencyNanos, NANOSECONDS);
+    if (writeLatency != null) {
+      writeLatency.record(latencyNanos, NANOSECONDS);
+    }
   }
 
   /** Returns the load of the window that has just ended for {@code ranges}, and starts the next. */
@@ -128,5 +137,7 @@ final class TableMeters {
 
   void unregister() {
     meters.forEach(registry::remove);
+    meters = List.of();
+    writeLatency = null;
   }
 }

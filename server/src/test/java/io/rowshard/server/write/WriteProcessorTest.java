@@ -128,7 +128,11 @@ final class WriteProcessorTest {
                 admission,
                 metrics,
                 new LoadMonitor(
-                    new SimpleMeterRegistry(), map, new DelayMonitor(loop, metrics, () -> 0), 1),
+                    new SimpleMeterRegistry(),
+                    map,
+                    new DelayMonitor(loop, metrics, () -> 0),
+                    1 << 20,
+                    1),
                 0),
             server.getNetwork().getAllocator(),
             ranges,

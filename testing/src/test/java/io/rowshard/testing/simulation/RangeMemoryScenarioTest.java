@@ -18,11 +18,12 @@ import org.opentest4j.MultipleFailuresError;
 /** Servers whose ranges borrow session memory. */
 final class RangeMemoryScenarioTest {
   /**
-   * After the failover, a server's ranges take 200 KiB, and their marks 56 KiB of its session pool
-   * of 102 KiB. Two runs each add 150 KiB, which must not shrink the pool if the ranges fit.
+   * After the failover, a server's map takes 120 KiB, its ranges 200 KiB, and their marks 56 KiB of
+   * its session pool of 102 KiB. Two runs each add 150 KiB, which must not shrink the pool if the
+   * ranges fit.
    */
   @ParameterizedTest
-  @CsvSource({"512, 0, false", "136, 0, true", "256, 2, false"})
+  @CsvSource({"632, 0, false", "256, 0, true", "376, 2, false"})
   void rangesBeyondTheirMemoryShrinkTheSessionPool(
       long rangeKibibytes, int runCount, boolean expectsSpills) {
     Scenario scenario =
