@@ -8,6 +8,7 @@ import io.rowshard.client.ClientConfig;
 import io.rowshard.client.internal.CallbackDispatcher;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.ClientTuning;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.Handshake;
 import io.rowshard.runtime.Connection;
 import io.rowshard.runtime.Network;
@@ -43,7 +44,8 @@ final class OlderClient {
         Connection.class,
         (proxy, method, arguments) -> {
           if (method.getName().equals("send") && arguments[0] instanceof ByteBuf frame) {
-            int index = ByteBufUtil.indexOf(encodeVersion(2), frame);
+            int index =
+                ByteBufUtil.indexOf(encodeVersion(ClusterVersion.LATEST.getNumber()), frame);
             if (index >= 0
                 && frame.getUnsignedByte(frame.readerIndex() + TAG_OFFSET) == HANDSHAKE_TAG) {
               frame.setBytes(index, encodeVersion(1));
