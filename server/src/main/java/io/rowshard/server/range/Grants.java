@@ -6,6 +6,7 @@ import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
 import io.rowshard.runtime.PeerIdentity;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +56,11 @@ public final class Grants {
         : null;
   }
 
+  /** The connectors use the delete of an empty column range as a step without effect. */
   private static boolean readsRow(CompoundMutation.Step step) {
-    return step.kind().hasColumnRange() || step.hasTimestamp();
+    return step.kind().hasColumnRange()
+        ? step.operand().length == 0 || !Arrays.equals(step.column(), step.operand())
+        : step.hasTimestamp();
   }
 
   private static boolean isBlindWriter(PeerIdentity caller, TableInfo table) {

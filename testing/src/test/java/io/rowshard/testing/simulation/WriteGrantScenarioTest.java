@@ -96,6 +96,7 @@ final class WriteGrantScenarioTest {
 
     mutations.forEach(mutation -> assertIsDenied(scenario.client.write(mutation)));
     scenario.simulation.await(scenario.client.write(timestampedPut));
+    scenario.simulation.await(scenario.client.write(new Delete(TABLE, KEY).addRange(KEY, KEY)));
 
     for (Permission permission : List.of(READ, UPDATE)) {
       scenario.simulation.await(grant("writer", permission));
