@@ -15,6 +15,7 @@ import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.ScanPage;
 import io.rowshard.protocol.client.WriteBatch;
 import io.rowshard.protocol.client.WriteOutcome;
+import io.rowshard.protocol.proto.AcknowledgeRequest;
 import io.rowshard.protocol.proto.CreditRequest;
 import io.rowshard.protocol.proto.CreditResponse;
 import io.rowshard.protocol.proto.Empty;
@@ -55,6 +56,7 @@ final class FakeServer {
   int creditRequestCount;
   CreditRequest lastCreditRequest;
   int acknowledgementCount;
+  AcknowledgeRequest lastAcknowledgement;
   int windowBytes = Integer.MAX_VALUE;
 
   /** The most that one credit grants. With 0, credit requests wait. */
@@ -108,6 +110,7 @@ final class FakeServer {
         Methods.ACKNOWLEDGE,
         (request, responder) -> {
           acknowledgementCount++;
+          lastAcknowledgement = request;
           responder.respond(Empty.getDefaultInstance());
         });
     rpc.register(Methods.GET_MAP, this::handleGetMap);

@@ -12,7 +12,10 @@ import io.rowshard.protocol.client.WriteOutcome;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** What a flush waits for, while the server of the keys from "a" loses its replies. */
+/**
+ * What flushes and acknowledgements wait for, while the server of the keys from "a" loses its
+ * replies.
+ */
 final class FlushWaitTest {
   private final ClientSimulation test = new ClientSimulation(2);
   private final ClientCore client = test.warmUp(test.connect());
@@ -56,6 +59,20 @@ final class FlushWaitTest {
     test.simulation.runFor(ofSeconds(3));
     assertThat(test.getServer(1).acknowledgementCount).isOne();
     assertThat(resolve).isNotDone();
+  }
+
+  @Test
+  void acknowledgementSkipsAStalledWriteAndKeepsItsOutcome() {
+    var stalled = client.write(createIncrement("a"));
+    for (int index = 0; index < 100; index++) {
+      test.await(client.write(createIncrement("b".repeat(4_000))));
+    }
+    test.simulation.runFor(ofSeconds(1));
+
+    assertThat(stalled).isNotDone();
+    assertThat(test.getServer(1).acknowledgementCount).isOne();
+    assertThat(test.getServer(1).lastAcknowledgement.getAcknowledgedBelow()).isGreaterThan(60);
+    assertThat(test.getServer(1).lastAcknowledgement.getUnknownSequencesList()).containsExactly(1L);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.proto.AcknowledgeRequest;
 import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -94,14 +95,14 @@ final class AcknowledgementSender {
           outcome == WriteOutcome.RETRY && call.writes.get(index).type == MutationType.COMPOUND;
     }
     if (server.receivedResultBytes >= (isCompoundRefused ? 1 : MAX_UNACKNOWLEDGED_BYTES)) {
-      acknowledgeFinishedWrites(server);
+      acknowledgeFinishedWrites(server, highestSequence);
     }
   }
 
   /** Lists the pending writes as unknown, since any of them may be applied before this request. */
-  private void acknowledgeFinishedWrites(ServerQueue server) {
+  private void acknowledgeFinishedWrites(ServerQueue server, long maxSequence) {
     List<Long> keptSequences = new ArrayList<>(tracker.listUnknownSequences());
-    long lastSequence = highestSequence;
+    long lastSequence = maxSequence;
     int skippedCount = 0;
     for (PendingWrite write = tracker.getOldest();
         write != null && write.sequence <= lastSequence;
@@ -142,17 +143,30 @@ final class AcknowledgementSender {
     return idleStartNanos;
   }
 
-  /** Acknowledges the outcomes on {@code server} once every write sent so far has finished. */
+  /**
+   * Acknowledges the outcomes on {@code server} once every write sent so far has finished. If one
+   * is stalled, the others are acknowledged before it, or their outcomes would fill healthy
+   * servers.
+   */
   private void scheduleAcknowledgement(ServerQueue server) {
     if (server.unacknowledgedBytes > 0) {
       server.unacknowledgedBytes = 0;
-      AcknowledgeRequest.Builder request = createRequest(highestSequence);
+      long lastSequence = highestSequence;
+      AcknowledgeRequest.Builder request = createRequest(lastSequence);
+      EventLoop.Timer stallTimer =
+          context
+              .loop()
+              .schedule(
+                  context.tuning().lateNanos(),
+                  () -> acknowledgeFinishedWrites(server, lastSequence));
       tracker.addFlush(
-          highestSequence,
+          lastSequence,
           /* writer= */ null,
-          () ->
-              sendRequest(
-                  server, request.addAllUnknownSequences(tracker.listUnknownSequences()).build()));
+          () -> {
+            stallTimer.cancel();
+            sendRequest(
+                server, request.addAllUnknownSequences(tracker.listUnknownSequences()).build());
+          });
     }
   }
 
