@@ -12,6 +12,7 @@ import io.rowshard.client.RowMutations;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -52,12 +53,13 @@ final class RejectionRecorder {
     boolean isConflict = rejection.getCode() == ErrorCode.KEY_CONFLICT;
     return writer
         .apply(createMarker(mutation))
-        .<CompletableFuture<WriteResult>>handle(
-            (result, thrown) -> {
-              if (thrown == null) {
+        .handle((result, thrown) -> Optional.ofNullable(thrown))
+        .thenCompose(
+            thrown -> {
+              if (thrown.isEmpty()) {
                 return failedFuture(isConflict ? createEarlierRejection(mutation) : rejection);
               }
-              WriteException failure = WriteScheduler.unwrapFailure(thrown);
+              WriteException failure = WriteScheduler.unwrapFailure(thrown.get());
               if (isRejection(failure, ErrorCode.KEY_CONFLICT)) {
                 // Another owner of the partition may have applied the mutation meanwhile.
                 return isConflict ? failedFuture(rejection) : writer.apply(mutation);
@@ -67,8 +69,7 @@ final class RejectionRecorder {
                   isRejection(failure, ErrorCode.INVALID_ARGUMENT)
                       || isRejection(failure, ErrorCode.KEY_EXPIRED);
               return failedFuture(isFinal ? rejection : failure);
-            })
-        .thenCompose(Function.identity());
+            });
   }
 
   /** Returns a delete of no column. Its fingerprint is stored, so it must not change. */

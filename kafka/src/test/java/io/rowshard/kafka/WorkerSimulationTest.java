@@ -235,7 +235,7 @@ final class WorkerSimulationTest {
         case 2, 3 -> togglePause();
         case 4, 5, 6, 7 ->
             consumer.scheduleRebalance(
-                Rebalance.values()[random.nextInt(Rebalance.values().length)],
+                List.of(Rebalance.values()).get(random.nextInt(Rebalance.values().length)),
                 PARTITIONS.stream().filter(partition -> random.nextInt(4) > 0).toList(),
                 () -> {
                   if (hasFaults && random.nextInt(4) == 0) {
