@@ -28,6 +28,11 @@ final class ClientWriter implements MutationWriter {
   }
 
   @Override
+  public boolean isThrottled(String table) {
+    return client.isThrottled(table);
+  }
+
+  @Override
   public void flushWrites() {
     var unused =
         writer

@@ -9,6 +9,9 @@ interface MutationWriter {
   /** Starts a write without blocking. The writes of a row take effect in the calls' order. */
   CompletableFuture<WriteResult> startWrite(Mutation mutation);
 
+  /** Returns whether the quota of {@code table} would make a write fail now. */
+  boolean isThrottled(String table);
+
   /** Sends the buffered writes, and releases their failures, which the caller has as futures. */
   void flushWrites();
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.IllegalWorkerStateException;
@@ -49,7 +50,7 @@ final class PartitionControl {
   void closePartitions(Collection<TopicPartition> partitions) {
     partitions.forEach(openPartitions::remove);
     mayDiscardPoll = true;
-    updatePause(/* isBufferFull= */ false);
+    updatePause(partition -> true);
     // After a wakeup, only a commit lets the task shorten the next poll.
     context.requestCommit();
   }
@@ -79,27 +80,28 @@ final class PartitionControl {
     }
   }
 
-  /** Pauses or resumes all assigned partitions. A paused task stays in its group. */
-  void updatePause(boolean isBufferFull) {
+  /** Pauses the assigned partitions that match {@code isBlocked}, and resumes the others. */
+  void updatePause(Predicate<TopicPartition> isBlocked) {
     Set<TopicPartition> assignment = context.assignment();
     try {
-      setPaused(assignment, isBufferFull || mayDiscardPoll);
+      applyPause(
+          assignment, mayDiscardPoll ? assignment : Sets.filter(assignment, isBlocked::test));
     } catch (IllegalWorkerStateException e) {
       // With group.protocol=consumer, another thread can remove partitions after their close.
       if (assignment.equals(context.assignment())) {
         throw e;
       }
-      updatePause(isBufferFull);
+      updatePause(isBlocked);
     }
   }
 
-  private void setPaused(Set<TopicPartition> assignment, boolean isPaused) {
-    if (isPaused) {
-      pausedPartitions.addAll(assignment);
-      context.pause(assignment.toArray(TopicPartition[]::new));
-      return;
+  private void applyPause(Set<TopicPartition> assignment, Set<TopicPartition> blocked) {
+    if (!blocked.isEmpty()) {
+      pausedPartitions.addAll(blocked);
+      context.pause(blocked.toArray(TopicPartition[]::new));
     }
-    Set<TopicPartition> resumed = Sets.intersection(pausedPartitions, assignment).immutableCopy();
+    Set<TopicPartition> resumed =
+        Sets.difference(Sets.intersection(pausedPartitions, assignment), blocked).immutableCopy();
     if (!resumed.isEmpty()) {
       context.resume(resumed.toArray(TopicPartition[]::new));
       pausedPartitions.removeAll(resumed);

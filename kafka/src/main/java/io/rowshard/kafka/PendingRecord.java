@@ -31,6 +31,9 @@ final class PendingRecord {
   final Mutation mutation;
   final long sizeBytes;
 
+  /** The order in which the scheduler received its records. */
+  long sequence;
+
   /** The latest write of {@link #mutation}. */
   @Nullable CompletableFuture<WriteResult> attempt;
 

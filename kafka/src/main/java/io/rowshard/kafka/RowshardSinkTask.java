@@ -100,6 +100,7 @@ public final class RowshardSinkTask extends SinkTask {
             config.toleratesErrors()
                 ? new RejectionRecorder(this::startWrite)::startWrite
                 : this::startWrite,
+            writer::isThrottled,
             (record, failure) -> {
               hasRetainedFailures = true;
               return failurePolicy.handleFailure(record, failure);
@@ -111,7 +112,7 @@ public final class RowshardSinkTask extends SinkTask {
   @Override
   public void open(Collection<TopicPartition> partitions) {
     partitionControl.openPartitions(partitions);
-    partitionControl.updatePause(isBufferFull);
+    partitionControl.updatePause(this::isBlocked);
   }
 
   @Override
@@ -179,7 +180,14 @@ public final class RowshardSinkTask extends SinkTask {
           SinkConfig.BUFFER_BYTES,
           bufferBytes);
     }
-    partitionControl.updatePause(isBufferFull);
+    partitionControl.updatePause(this::isBlocked);
+  }
+
+  /** Partitions that wait for a quota leave half of the buffer to the others. */
+  private boolean isBlocked(TopicPartition partition) {
+    return isBufferFull
+        || (scheduler.getPendingBytes() > bufferBytes / 2
+            && scheduler.getThrottledPartitions().contains(partition));
   }
 
   private Map<TopicPartition, OffsetAndMetadata> computeCommittableOffsets(

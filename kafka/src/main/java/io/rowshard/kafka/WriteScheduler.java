@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -78,6 +79,7 @@ final class WriteScheduler {
     final ArrayDeque<PendingRecord> sent = new ArrayDeque<>(1);
     final ArrayDeque<PendingRecord> unsent = new ArrayDeque<>(1);
     boolean isInBackoff;
+    boolean isThrottled;
     long backoffNanos = INITIAL_BACKOFF_NANOS;
     long retryNanos;
 
@@ -88,6 +90,7 @@ final class WriteScheduler {
 
   private final Function<Mutation, CompletableFuture<WriteResult>> writer;
   private final FailureHandler failureHandler;
+  private final ThrottleQueue throttleQueue;
   private final LongSupplier nanoClock;
   private final Map<RowId, RowQueue> rows = new HashMap<>();
   private final PriorityQueue<RowQueue> retries =
@@ -97,19 +100,23 @@ final class WriteScheduler {
   private final BlockingQueue<RowQueue> completions = new LinkedBlockingQueue<>();
 
   private long pendingBytes;
+  private long nextSequence;
 
   /** Creates a scheduler whose {@code writer} applies the writes of a row in the calls' order. */
   WriteScheduler(
       Function<Mutation, CompletableFuture<WriteResult>> writer,
+      Predicate<String> isThrottled,
       FailureHandler failureHandler,
       LongSupplier nanoClock) {
     this.writer = writer;
+    throttleQueue = new ThrottleQueue(isThrottled);
     this.failureHandler = failureHandler;
     this.nanoClock = nanoClock;
   }
 
   void addRecord(PendingRecord pending) {
     RowQueue row = rows.computeIfAbsent(new RowId(pending.mutation), RowQueue::new);
+    pending.sequence = nextSequence++;
     pendingBytes += pending.sizeBytes;
     row.unsent.add(pending);
     sendRecords(row);
@@ -117,6 +124,11 @@ final class WriteScheduler {
 
   long getPendingBytes() {
     return pendingBytes;
+  }
+
+  /** Returns a view of the partitions with a record that waits for a quota. */
+  Set<TopicPartition> getThrottledPartitions() {
+    return throttleQueue.getPartitions();
   }
 
   /** Handles the available outcomes and the due retries, without blocking. */
@@ -130,6 +142,7 @@ final class WriteScheduler {
       row.isInBackoff = false;
       sendRecords(row);
     }
+    throttleQueue.releaseWaiters();
   }
 
   /** Returns whether the pending bytes fell to {@code maxBytes} within {@code timeoutNanos}. */
@@ -214,10 +227,21 @@ final class WriteScheduler {
 
   private void sendRecords(RowQueue row) {
     while (!row.isInBackoff
+        && !row.isThrottled
         && !row.unsent.isEmpty()
         && (row.sent.isEmpty()
             || (row.sent.getLast().canPipeline() && row.unsent.element().canPipeline()))) {
       PendingRecord pending = row.unsent.element();
+      if (throttleQueue.mustWait(pending)) {
+        row.isThrottled = true;
+        throttleQueue.addWaiter(
+            pending,
+            () -> {
+              row.isThrottled = false;
+              sendRecords(row);
+            });
+        return;
+      }
       CompletableFuture<WriteResult> attempt = writer.apply(pending.mutation);
       pending.attempt = attempt;
       row.sent.add(row.unsent.remove());

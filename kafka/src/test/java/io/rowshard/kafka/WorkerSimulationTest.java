@@ -48,8 +48,9 @@ import org.opentest4j.MultipleFailuresError;
 
 /**
  * Runs the task in Kafka's {@code WorkerSinkTask} under seeded pauses, rebalances, restarts,
- * outages and failures of the dead-letter queue, with and without a renamed topic. Each commit must
- * cover only saved records and dead letters, and the table must end as after one pass in order.
+ * outages, quotas and failures of the dead-letter queue, with and without a renamed topic. Each
+ * commit must cover only saved records and dead letters, and the table must end as after one pass
+ * in order.
  */
 final class WorkerSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("kafka.seed.count", 500);
@@ -127,6 +128,7 @@ final class WorkerSimulationTest {
     private boolean isTableAbsent;
     private boolean hasFaults = true;
     private boolean isOutage;
+    private boolean hasQuota;
     private boolean isPaused;
     private long nowMillis;
     private long taskNanos;
@@ -244,6 +246,7 @@ final class WorkerSimulationTest {
                 });
         case 8 -> restartTask();
         case 9 -> startTask(); // The worker crashes, and its sent writes may still arrive.
+        case 10 -> hasQuota = !hasQuota;
         default -> {}
       }
     }
@@ -348,6 +351,11 @@ final class WorkerSimulationTest {
       Write write = new Write(mutation, new CompletableFuture<>());
       writes.add(write);
       return write.future;
+    }
+
+    @Override
+    public boolean isThrottled(String table) {
+      return hasQuota && writes.size() >= 2;
     }
 
     @Override

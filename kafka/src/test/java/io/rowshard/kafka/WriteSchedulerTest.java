@@ -80,7 +80,10 @@ final class WriteSchedulerTest {
     final Queue<Write> writes = new ArrayDeque<>();
     final WriteScheduler scheduler =
         new WriteScheduler(
-            this::addWrite, new FailurePolicy(false, false, false, false, null), () -> nowNanos);
+            this::addWrite,
+            table -> table.equals("throttled") && writes.size() >= 2,
+            new FailurePolicy(false, false, false, false, null),
+            () -> nowNanos);
     int nextOffset;
 
     CompletableFuture<WriteResult> addWrite(Mutation mutation) {
@@ -160,6 +163,32 @@ final class WriteSchedulerTest {
     task.scheduler.processOutcomes();
     assertThat(task.writes).hasSize(3);
     assertThat(task.scheduler.getPendingBytes()).isZero();
+  }
+
+  @Test
+  void quotaGoesToTheOldestRecordsAndDelaysNoOtherTable() {
+    Task task = new Task();
+    for (int offset = 0; offset < 100; offset++) {
+      // A busy row alternates with rows that have one record.
+      byte[] key = {(byte) (offset % 2 * offset)};
+      task.scheduler.addRecord(
+          new PendingRecord(createRecord(offset), new Increment("throttled", key), false));
+      if (offset % 3 == 2) {
+        task.writes.remove().future.complete(null);
+        assertThat(task.writes).hasSize(1);
+      }
+      if (offset % 3 == 0) {
+        task.scheduler.processOutcomes();
+        task.nextOffset = offset + 1;
+        assertThat(task.getCommittableOffset()).isEqualTo(offset / 3);
+      }
+    }
+    assertThat(task.scheduler.getThrottledPartitions()).containsExactly(PARTITION);
+
+    task.scheduler.addRecord(
+        new PendingRecord(createRecord(100), new Increment("other", new byte[1]), false));
+
+    assertThat(task.writes).hasSize(3);
   }
 
   @ParameterizedTest
