@@ -216,15 +216,6 @@ public final class MutationView {
     return mayHaveTimestamps() ? summarizeTimestamps().getMin() : Long.MAX_VALUE;
   }
 
-  /** Describes a timestamp that the client gave a cell below {@code cutoffMillis}, or is null. */
-  public @Nullable String findExpiredTimestamp(long cutoffMillis) {
-    long timestampMillis = findOldestTimestampMillis();
-    return timestampMillis < cutoffMillis
-        ? "timestamp %d has already expired: the table keeps cells from %d on, in epoch milliseconds"
-            .formatted(timestampMillis, cutoffMillis)
-        : null;
-  }
-
   private LongSummaryStatistics summarizeTimestamps() {
     LongSummaryStatistics timestamps = new LongSummaryStatistics();
     if (type == MutationType.COMPOUND) {

@@ -147,6 +147,7 @@ final class WriteProcessorTest {
                 new Quotas(loop, map, new SimpleMeterRegistry()),
                 (mutation, table, redo) -> redo.writeLong(mutation.getSequence()),
                 table -> 0,
+                () -> 0,
                 () -> false,
                 pendingRecords,
                 metrics));
