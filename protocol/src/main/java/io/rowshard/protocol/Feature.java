@@ -47,6 +47,8 @@ public enum Feature {
   CLUSTER_SETTINGS(ClusterVersion.V2),
   /** A table's entry has a quota, which servers enforce. */
   QUOTAS(ClusterVersion.V2),
+  /** Manifests, tables and loss bounds record the times that bound a loss. */
+  LOSS_TIMES(ClusterVersion.V3),
   /** A table has a role in a pair of clusters, and a standby's redo records hold pages. */
   REPLICATION(ClusterVersion.V2),
 
