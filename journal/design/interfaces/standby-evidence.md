@@ -23,6 +23,8 @@ Ten bugs had one cause: a command reported something about the other cluster tha
 
 `ReplicationCommandSequenceTest` runs random commands, cuts and changes of roles. On the old code, 12 of 12 seeds failed for options, grants or the schema, and 3 of 12 for purges.
 
+The first version checked only the last mirrored report and the position that all ranges had reached. It missed a rollback if the coordinator and one range had both stalled before the copy of the disks, so the furthest range is checked too.
+
 ## What remains
 
 If only the coordinators' link is cut, a standby's rows can be ahead of its schema. A promotion then loses the schema change, which lies in the loss window, but keeps some of the writes or deletes that followed it.

@@ -34,7 +34,11 @@ public interface Admin {
    */
   void createTable(String table, List<byte[]> splitKeys, TableOptions options);
 
-  /** Replaces a table's options. */
+  /**
+   * Replaces a table's options, and returns once its standby, if any, has them too. If the standby
+   * does not follow, the change takes effect in this cluster, and the call fails with {@link
+   * ErrorCode#TIMEOUT}.
+   */
   void alterTable(String table, TableOptions options);
 
   /**
@@ -164,7 +168,8 @@ public interface Admin {
    * an earlier call has already succeeded for that purge, this one starts another.
    *
    * <p>Fails with {@link ErrorCode#PURGE_INCOMPLETE}, after all else is purged, if a snapshot or an
-   * unreachable server may hold the data.
+   * unreachable server of either cluster may hold the data, or if the table's replication has ended
+   * since the purge began.
    *
    * @param progressListener is told every 2 s, on the calling thread, what the purge waits for
    */
@@ -202,10 +207,16 @@ public interface Admin {
   /** Deletes a snapshot, and the files that only it uses. Tables restored from it remain. */
   void deleteSnapshot(String snapshot);
 
-  /** Adds {@code permissions} on {@code table} to the client certificate named {@code identity}. */
+  /**
+   * Adds {@code permissions} on {@code table} to the client certificate named {@code identity}. It
+   * waits for a standby as {@link #alterTable} does.
+   */
   void grant(String table, String identity, Set<Permission> permissions);
 
-  /** Removes {@code permissions} on {@code table} from {@code identity}. */
+  /**
+   * Removes {@code permissions} on {@code table} from {@code identity}. It waits for a standby as
+   * {@link #alterTable} does, and likewise for a former primary.
+   */
   void revoke(String table, String identity, Set<Permission> permissions);
 
   /**

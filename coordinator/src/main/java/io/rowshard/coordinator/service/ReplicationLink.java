@@ -158,7 +158,10 @@ final class ReplicationLink {
     int generation = getReplication().getGeneration();
     SourceMirror.Request request =
         new SourceMirror.Request(
-            table.record.getStandby(), context.loop().getMonotonicNanos(), context.getTimeMillis());
+            table.record.getStandby(),
+            progress.findFurthestRange(),
+            context.loop().getMonotonicNanos(),
+            context.getTimeMillis());
     ReplicationCommand.Describe.Builder describe =
         ReplicationCommand.Describe.newBuilder().setCaller(describeSelf());
     if (ReplicationRoles.isStandby(table.getInfo())) {

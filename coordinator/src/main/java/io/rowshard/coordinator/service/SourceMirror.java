@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.protocol.proto.ReplicationReport;
+import io.rowshard.protocol.proto.StandbyProgressResponse.RangeProgress;
 import io.rowshard.protocol.proto.StandbyRecord;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.stream.Positions;
@@ -19,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceMirror {
   /** The standby's state when it asked for a report, which must therefore cover its positions. */
-  record Request(StandbyRecord standby, long sendNanos, long sendMillis) {
+  record Request(
+      StandbyRecord standby, RangeProgress furthestRange, long sendNanos, long sendMillis) {
     /** Returns the lowest position whose term the report must name. */
     long getHistoryPosition() {
-      return LongStream.of(standby.getPosition(), standby.getMirroredPosition())
+      return LongStream.of(
+              standby.getPosition(), standby.getMirroredPosition(), furthestRange.getPosition())
           .filter(position -> position != 0)
           .min()
           .orElse(Long.MAX_VALUE);
@@ -51,9 +54,14 @@ final class SourceMirror {
   /** Returns the standby's entry after {@code report}, which the caller stores in this batch. */
   TableInfo mirrorReport(Request request, ReplicationReport report) {
     StandbyRecord sent = request.standby;
+    RangeProgress furthest = request.furthestRange;
     boolean isRolledBack =
         isOutsideHistory(report, sent.getPosition(), sent.getTermId())
             || isOutsideHistory(report, sent.getMirroredPosition(), sent.getMirroredTermId());
+    if (!isRolledBack && isOutsideHistory(report, furthest.getPosition(), furthest.getTermId())) {
+      isRolledBack = true;
+      storePosition(furthest.getPosition(), furthest.getTermId()); // A new term has no answers.
+    }
     TableInfo.Builder info = table.getInfo().toBuilder();
     info.getReplicationBuilder().setSourceRolledBack(isRolledBack);
     if (isRolledBack) {
@@ -62,16 +70,11 @@ final class SourceMirror {
     updateEnforcedVersion();
     TableInfo source = report.getTable();
     adoptedVersion = source.getMapVersion();
-    StandbyRecord stored = table.record.getStandby();
-    metadata.putStandbyRecord(
-        table,
-        stored.toBuilder()
-            .setMirroredPosition(
-                Positions.getTickStart(Positions.getTick(report.getEndPosition()) - 1))
-            .setMirroredTermId(new TickTerms(report.getTickTermsList()).getLastTermId())
-            .build());
+    storePosition(
+        Positions.getTickStart(Positions.getTick(report.getEndPosition()) - 1),
+        new TickTerms(report.getTickTermsList()).getLastTermId());
     // Only the old schema hides the cells of a removed column prefix until their deletes arrive.
-    if (stored.getPosition() >= source.getReplication().getSchemaPosition()) {
+    if (table.record.getStandby().getPosition() >= source.getReplication().getSchemaPosition()) {
       info.setSchema(source.getSchema())
           .clearColumnPrefixes()
           .addAllColumnPrefixes(source.getColumnPrefixesList());
@@ -81,6 +84,15 @@ final class SourceMirror {
       completeMillis = Math.min(request.sendMillis, report.getTimeMillis());
     }
     return RoleTransitions.mirrorOptions(info.build(), report);
+  }
+
+  private void storePosition(long position, long termId) {
+    metadata.putStandbyRecord(
+        table,
+        table.record.getStandby().toBuilder()
+            .setMirroredPosition(position)
+            .setMirroredTermId(termId)
+            .build());
   }
 
   /** A term that has been pruned, or that release 0.3.0 omits, leaves the last result unchanged. */

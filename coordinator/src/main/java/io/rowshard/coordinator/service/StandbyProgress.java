@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.service;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
@@ -135,6 +136,15 @@ final class StandbyProgress {
         termIds.size() == 1 ? Iterables.getOnlyElement(termIds) : 0,
         Math.max(watermarkMillis, table.record.getStandby().getWatermarkMillis()),
         problem);
+  }
+
+  /** Returns the last answer with the highest position whose term is known. */
+  RangeProgress findFurthestRange() {
+    return answers.values().stream()
+        .map(Answer::progress)
+        .filter(progress -> progress.getTermId() != 0)
+        .max(comparingLong(RangeProgress::getPosition))
+        .orElse(RangeProgress.getDefaultInstance());
   }
 
   void close() {

@@ -15,6 +15,7 @@ import io.rowshard.protocol.proto.Replication;
 import io.rowshard.protocol.proto.TableInfo;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +126,36 @@ class StandbyMirrorScenarioTest extends MirrorScenario {
     simulation.await(promoteStandby(/* force= */ true));
     assertThat(fetchTable(cluster).getOptions()).isEqualTo(expected.getOptions());
     assertThat(readStandbyValue()).isEqualTo("first");
+  }
+
+  /** The coordinator and one range have stalled before the copy of the disks. */
+  @Test
+  void rollbackThatOnlyOneRangeRevealsStopsTheMirror() {
+    createStandby();
+    Node stalled = primary.getOwner();
+    simulation.await(east.splitRange(TABLE, KEY));
+    simulation.await(primary.startMove(primary.findOtherServer()));
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.await(admin.splitRange(TABLE, KEY));
+    blockCoordinators(cluster, primary.cluster);
+    cluster
+        .getServers()
+        .forEach(server -> primary.network.block(server.getMachine(), stalled.getMachine()));
+    simulation.runFor(Duration.ofSeconds(5));
+    Runnable rollback = primary.cluster.prepareRollback();
+    simulation.runFor(Duration.ofSeconds(3));
+    primary.save(createPut("lost by the primary"));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(readStandbyValue()).isEqualTo("lost by the primary");
+    rollback.run();
+    simulation.runFor(Duration.ofSeconds(20));
+    AsyncAdmin restarted = primary.addClient("restarted", Scenario.DELIVERY_TIMEOUT).getAdmin();
+    CompletableFuture<Void> change =
+        restarted.alterTable(TABLE, createOptions(Duration.ofSeconds(1)));
+    primary.network.heal();
+
+    assertFailure(change, "rolled back");
+    assertThat(fetchTable(cluster).getOptions().getTimeToLiveMillis()).isZero();
   }
 
   @ParameterizedTest
