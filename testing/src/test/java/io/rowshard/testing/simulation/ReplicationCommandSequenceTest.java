@@ -345,6 +345,8 @@ class ReplicationCommandSequenceTest extends MirrorScenario {
         throw e;
       }
       isSuccess = false;
+      // A coordinator holds the last attempt for up to 5 s, in which it can still take effect.
+      simulation.runFor(Duration.ofSeconds(6));
     }
     steps.add("%s, source=%s: %s".formatted(step, source == east ? "east" : "west", isSuccess));
     return isSuccess;
