@@ -30,6 +30,7 @@ class PendingWrite:
         "_outcome",
         "_row",
         "_size_bytes",
+        "_throttle_time",
         "_wait_until",
         "idempotency_key",
     )
@@ -54,6 +55,7 @@ class PendingWrite:
         self._first_attempt_time = 0.0
         self._deadline = 0.0
         self._failure_count = 0
+        self._throttle_time: float | None = None
         self._is_accepted = False
         # None once it has finished, and for a write that the writer has made itself.
         self._group: WriteGroup | None = None

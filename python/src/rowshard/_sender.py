@@ -33,7 +33,10 @@ class Sender:
         self._gateways = gateways
         self._buffer = buffer
         self._queue = queue
-        self._metadata = [("rowshard-unkeyed-writes", "true")] if allows_unkeyed_writes else []
+        self._metadata = [
+            ("rowshard-refuse-throttled", "true"),
+            ("rowshard-unkeyed-writes", str(allows_unkeyed_writes).lower()),
+        ]
         self._failover = Failover(gateways, buffer.timeout)
         self._call: grpc.Call | None = None
         self._can_start_threads = True

@@ -10,6 +10,7 @@ from typing import TypeAlias
 from rowshard._errors import RowshardError, WriteError, WriteStatus
 from rowshard._gateways import compute_retry_delay
 from rowshard._pending_write import PendingWrite, RowId
+from rowshard._throttled_writes import ThrottledWrites
 from rowshard._unknown_writes import UnknownWrites, create_fence, is_fence
 from rowshard._write_group import WriteGroup
 from rowshard.gateway.v1 import gateway_pb2
@@ -56,9 +57,10 @@ class WriteBuffer:
         # Most rows have one unfinished write, which then stands for their state.
         self._rows: dict[RowId, PendingWrite | _RowState] = {}
         self._unknown = UnknownWrites(capacity_bytes)
-        # In the order of their deadlines.
+        self._throttled = ThrottledWrites(timeout)
+        # The active writes that are not throttled, in the order of their deadlines.
         self._active: dict[int, PendingWrite] = {}
-        # Each active write is in one of these three. The first two can also hold finished ones.
+        # Each of those is in one of these three. The first two can also hold finished ones.
         self._sendable: deque[PendingWrite] = deque()
         self._delayed: list[tuple[float, int, PendingWrite]] = []
         self._in_flight: dict[int, PendingWrite] = {}
@@ -102,7 +104,7 @@ class WriteBuffer:
         self._wake_waiters()
 
     def has_active_writes(self) -> bool:
-        return bool(self._active)
+        return bool(self._active or self._throttled.tables)
 
     def wait_for_writes(self) -> bool:
         """Waits for an active write, and returns False instead if the buffer is stopped."""
@@ -144,6 +146,8 @@ class WriteBuffer:
                 if is_saved:
                     has_saved = True
                     self._finish_active(write, outcome)
+                    if write._row[0] in self._throttled.tables:
+                        self._release_writes(self._throttled.record_save(write._row[0]))
                 else:
                     self._handle_failure(write, outcome)
             self._wake_waiters()
@@ -159,7 +163,7 @@ class WriteBuffer:
         """Fails the writes that are past their deadlines, and starts the retries that are due."""
         now = time.monotonic()
         with self._lock:
-            expired = []
+            expired = self._throttled.take_expired()
             for write in self._active.values():
                 if write._deadline > now:
                     break
@@ -172,6 +176,7 @@ class WriteBuffer:
                 self._has_work.notify_all()
             while self._sendable and self._sendable[0].is_done():
                 self._sendable.popleft()
+            self._release_writes(self._throttled.take_probes())
             if expired:
                 self._wake_waiters()
 
@@ -183,7 +188,7 @@ class WriteBuffer:
         self._sendable.extendleft(reversed(self._in_flight.values()))
         self._in_flight.clear()
         if is_permanent:
-            for write in list(self._active.values()):
+            for write in [*self._active.values(), *self._throttled.take_all()]:
                 self._abandon_write(write, cause.code, cause.message)
         self._has_work.notify_all()
 
@@ -225,6 +230,16 @@ class WriteBuffer:
             self._activate_write(write)
 
     def _activate_write(self, write: PendingWrite) -> None:
+        if write._row[0] in self._throttled.tables:
+            self._throttled.add_write(write)
+        else:
+            self._start_write(write)
+
+    def _release_writes(self, writes: list[PendingWrite]) -> None:
+        for write in writes:
+            self._start_write(write)
+
+    def _start_write(self, write: PendingWrite) -> None:
         write._deadline = time.monotonic() + self.timeout
         if not self._sendable or not self._active:
             self._has_work.notify_all()
@@ -260,6 +275,10 @@ class WriteBuffer:
         write._is_indeterminate |= outcome.status != gateway_pb2.Outcome.NOT_APPLIED
         if outcome.retryable:
             self._last_cause = f"{outcome.error_code}: {outcome.error_message}"
+        if outcome.throttled:
+            del self._active[write._id]
+            self._throttled.add_write(write)
+        elif outcome.retryable:
             write._failure_count += 1
             retry_time = time.monotonic() + compute_retry_delay(write._failure_count)
             heapq.heappush(self._delayed, (retry_time, id(write), write))
@@ -305,7 +324,7 @@ class WriteBuffer:
         self, write: PendingWrite, outcome: gateway_pb2.Outcome | WriteError
     ) -> None:
         self._finish_write(write, outcome)
-        del self._active[write._id]
+        self._active.pop(write._id, None)
         row = self._rows.pop(write._row)
         if isinstance(row, PendingWrite):
             return

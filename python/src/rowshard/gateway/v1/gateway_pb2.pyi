@@ -121,7 +121,7 @@ class WriteResponse(_message.Message):
     def __init__(self, outcomes: _Optional[_Iterable[_Union[Outcome, _Mapping]]] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("id", "status", "condition_failed", "duplicate", "counters", "error_code", "error_message", "retryable")
+    __slots__ = ("id", "status", "condition_failed", "duplicate", "counters", "error_code", "error_message", "retryable", "throttled")
     class Status(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         STATUS_UNSPECIFIED: _ClassVar[Outcome.Status]
@@ -140,6 +140,7 @@ class Outcome(_message.Message):
     ERROR_CODE_FIELD_NUMBER: _ClassVar[int]
     ERROR_MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
+    THROTTLED_FIELD_NUMBER: _ClassVar[int]
     id: int
     status: Outcome.Status
     condition_failed: bool
@@ -148,7 +149,8 @@ class Outcome(_message.Message):
     error_code: str
     error_message: str
     retryable: bool
-    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Outcome.Status, str]] = ..., condition_failed: bool = ..., duplicate: bool = ..., counters: _Optional[_Iterable[_Union[Counter, _Mapping]]] = ..., error_code: _Optional[str] = ..., error_message: _Optional[str] = ..., retryable: bool = ...) -> None: ...
+    throttled: bool
+    def __init__(self, id: _Optional[int] = ..., status: _Optional[_Union[Outcome.Status, str]] = ..., condition_failed: bool = ..., duplicate: bool = ..., counters: _Optional[_Iterable[_Union[Counter, _Mapping]]] = ..., error_code: _Optional[str] = ..., error_message: _Optional[str] = ..., retryable: bool = ..., throttled: bool = ...) -> None: ...
 
 class Selection(_message.Message):
     __slots__ = ("columns", "start_time_millis", "end_time_millis", "keys_only")

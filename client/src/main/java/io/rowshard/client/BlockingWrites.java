@@ -36,13 +36,19 @@ final class BlockingWrites {
   }
 
   CompletableFuture<WriteResult> write(FailureOwner owner, Mutation mutation, long expiryNanos) {
+    return write(owner, mutation, expiryNanos, /* waitsForQuota= */ true);
+  }
+
+  CompletableFuture<WriteResult> write(
+      FailureOwner owner, Mutation mutation, long expiryNanos, boolean waitsForQuota) {
     if (Thread.currentThread().isInterrupted()) {
       return core.addWrite(owner, mutation, /* mayExceedCapacity= */ false, expiryNanos);
     }
     CompletableFuture<WriteResult> result =
         core.addWrite(owner, mutation, /* mayExceedCapacity= */ true, expiryNanos);
     try {
-      CompletableFuture<Void> writable = core.whenWritable(mutation.getTable());
+      CompletableFuture<Void> writable =
+          waitsForQuota ? core.whenWritable(mutation.getTable()) : core.whenWritable();
       if (!writable.isDone() || dispatcher.isBacklogged()) {
         // A finished write takes no space, so the rows of a slow server do not block its caller.
         awaitCapacity(CompletableFuture.anyOf(writable, result), expiryNanos);

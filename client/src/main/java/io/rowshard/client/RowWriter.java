@@ -5,6 +5,7 @@ import io.rowshard.client.internal.FailureOwner;
 import io.rowshard.client.internal.Flush;
 import io.rowshard.client.internal.write.PendingWrite;
 import java.lang.ref.Reference;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -50,9 +51,17 @@ public final class RowWriter implements AutoCloseable {
     return writes.write(owner, mutation, PendingWrite.NO_EXPIRY);
   }
 
-  /** For the gateway: like {@link RowshardClient#writeWithDeadline}. */
-  public CompletableFuture<WriteResult> writeWithDeadline(Mutation mutation, long deadlineNanos) {
-    return writes.write(owner, mutation, writes.convertDeadline(deadlineNanos));
+  /**
+   * For the gateway: like {@link RowshardClient#writeWithDeadline}. Unless it {@code
+   * waitsForQuota}, the caller must write nothing while {@link RowshardClient#isThrottled}.
+   */
+  public CompletableFuture<WriteResult> writeWithDeadline(
+      Mutation mutation, OptionalLong deadlineNanos, boolean waitsForQuota) {
+    long expiryNanos =
+        deadlineNanos.isPresent()
+            ? writes.convertDeadline(deadlineNanos.getAsLong())
+            : PendingWrite.NO_EXPIRY;
+    return writes.write(owner, mutation, expiryNanos, waitsForQuota);
   }
 
   /** Like {@link #write}, but never blocks: with a full buffer the write fails as not applied. */

@@ -161,6 +161,17 @@ final class Mutations {
     return outcome.build();
   }
 
+  static Outcome createThrottledOutcome(Mutation mutation) {
+    return Outcome.newBuilder()
+        .setId(mutation.getId())
+        .setStatus(Outcome.Status.NOT_APPLIED)
+        .setErrorCode(ErrorCode.BUFFER_FULL.name())
+        .setErrorMessage("the writes to table=" + mutation.getTable() + " exceed its quota")
+        .setRetryable(true)
+        .setThrottled(true)
+        .build();
+  }
+
   static Outcome createFailure(long id, WriteStatus status, ErrorCode code, Throwable cause) {
     return Outcome.newBuilder()
         .setId(id)

@@ -47,7 +47,11 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
   static final Metadata.Key<String> UNKEYED_HEADER =
       Metadata.Key.of("rowshard-unkeyed-writes", Metadata.ASCII_STRING_MARSHALLER);
 
+  private static final Metadata.Key<String> REFUSE_THROTTLED_HEADER =
+      Metadata.Key.of("rowshard-refuse-throttled", Metadata.ASCII_STRING_MARSHALLER);
+
   private final ServerCall<?, WriteResponse> call;
+  private final boolean waitsForQuota;
   private final boolean allowsUnkeyed;
   private final RowshardClient client;
   private final RowWriter writer;
@@ -77,6 +81,7 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
       MemoryBudget budget,
       Executor executor) {
     this.call = call;
+    waitsForQuota = !Boolean.parseBoolean(requestHeaders.get(REFUSE_THROTTLED_HEADER));
     allowsUnkeyed = Boolean.parseBoolean(requestHeaders.get(UNKEYED_HEADER));
     this.client = client;
     this.budget = budget;
@@ -136,7 +141,15 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
     CompletableFuture<WriteResult> future;
     try {
       var converted = Mutations.convertMutation(mutation, allowsUnkeyed);
-      future = startWrite(converted, deadlines.computeDeadlineNanos(mutation));
+      OptionalLong deadlineNanos = deadlines.computeDeadlineNanos(mutation);
+      // A blocked call holds its request's memory, and a quota can block it for hours.
+      if ((!waitsForQuota || budget.isUnderPressure())
+          && client.isThrottled(converted.getTable())) {
+        releaser.accept(shareBytes);
+        addOutcome(Mutations.createThrottledOutcome(mutation));
+        return;
+      }
+      future = writer.writeWithDeadline(converted, deadlineNanos, waitsForQuota);
     } catch (IllegalArgumentException | RowshardException e) {
       ErrorCode code =
           e instanceof RowshardException known ? known.getCode() : ErrorCode.INVALID_ARGUMENT;
@@ -150,20 +163,6 @@ final class WriteCall extends ServerCall.Listener<Request<WriteRequest>> {
               releaser.accept(shareBytes);
               handleCompletion(id, result, failure);
             });
-  }
-
-  private CompletableFuture<WriteResult> startWrite(
-      io.rowshard.client.Mutation mutation, OptionalLong deadlineNanos) {
-    // A blocked call holds its request's memory, and a quota can block it for hours.
-    if (budget.isUnderPressure() && client.isThrottled(mutation.getTable())) {
-      throw new RowshardException(
-          ErrorCode.BUFFER_FULL,
-          "the writes to table=%s exceed its quota, and over half of the gateway's memory for writes is in use"
-              .formatted(mutation.getTable()));
-    }
-    return deadlineNanos.isPresent()
-        ? writer.writeWithDeadline(mutation, deadlineNanos.getAsLong())
-        : writer.write(mutation);
   }
 
   private void handleCompletion(long id, WriteResult result, @Nullable Throwable failure) {
