@@ -5,6 +5,7 @@ import socket
 import ssl
 import subprocess
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -148,3 +149,47 @@ def test_renewed_certificate_is_served_without_a_restart(
     issue_certificate(cluster, "node", "renewed", "--host=127.0.0.1")
     shutil.copytree(directory / "renewed", directory / "node", dirs_exist_ok=True)
     wait_until(lambda: fetch_certificate() != earlier_certificate)
+
+
+def test_no_session_is_resumed_after_a_reload(cluster: Cluster, gateway: Gateway) -> None:
+    """A resumed session skips the check of its authority, which the reload may have removed."""
+    directory = cluster.directory / "tls"
+    context = ssl.create_default_context(cafile=directory / "admin/ca.crt")
+    context.load_cert_chain(directory / "admin/tls.crt", directory / "admin/tls.key")
+    context.set_alpn_protocols(["h2"])
+
+    def connect(session: ssl.SSLSession | None) -> tuple[bytes | None, ssl.SSLSession | None, bool]:
+        with (
+            socket.create_connection(("127.0.0.1", gateway.port), 60) as connection,
+            context.wrap_socket(
+                connection, server_hostname="127.0.0.1", session=session
+            ) as secured,
+        ):
+            assert secured.recv(1), "the ticket precedes the first HTTP/2 frame"
+            return secured.getpeercert(True), secured.session, bool(secured.session_reused)
+
+    earlier_certificate, session, _ = connect(None)
+    issue_certificate(cluster, "node", "reloaded", "--host=127.0.0.1")
+    shutil.copytree(directory / "reloaded", directory / "node", dirs_exist_ok=True)
+    wait_until(lambda: connect(None)[0] != earlier_certificate)
+    assert not connect(session)[2]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="--max-calls has no shares")
+def test_one_caller_cannot_take_every_call(cluster: Cluster, table: str) -> None:
+    cluster.run_command("table", "grant", table, "ingest", "write")
+    directory = cluster.directory / "tls"
+    with (
+        start_gateway(cluster, "--max-calls=8") as limited,
+        connect_client(cluster, limited, "ingest") as ingest,
+        rowshard.Client(limited.address, tls_directory=directory / "admin", timeout=3) as admin,
+    ):
+        for index in range(8):
+            writer = ingest.create_writer()
+            writer.delete(table, str(index))
+            with suppress(rowshard.FlushError):
+                writer.flush()
+        try:
+            admin.get(table, "row")
+        except rowshard.RowshardError as failure:
+            pytest.fail(str(failure))

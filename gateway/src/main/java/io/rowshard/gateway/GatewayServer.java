@@ -123,7 +123,7 @@ public final class GatewayServer {
             .addService(ProtoReflectionServiceV1.newInstance())
             .addService(io.grpc.protobuf.services.ProtoReflectionService.newInstance());
     if (tls != null) {
-      builder.sslContext(tls.createContext());
+      builder.sslContext(tls);
     }
     try {
       return builder.build().start();
