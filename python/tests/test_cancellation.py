@@ -26,7 +26,6 @@ def list_reads(client: rowshard.Client, table: str, cursor: bytes) -> list[Calla
         lambda: client.list_ranges(table),
         lambda: client.create_change_cursor(table, "LATEST"),
         lambda: client.repartition_change_cursors([cursor], 2),
-        lambda: next(client.read_changes(cursor)),
     ]
 
 
@@ -96,7 +95,12 @@ def test_each_call_ends_with_an_extreme_timeout(
 ) -> None:
     client = rowshard.Client(gateway.address, timeout=timeout)
     writer = client.create_writer()
-    calls = [*list_reads(client, table, cursor), lambda: writer.delete(table, "row"), client.close]
+    calls = [
+        *list_reads(client, table, cursor),
+        lambda: next(client.read_changes(cursor)),
+        lambda: writer.delete(table, "row"),
+        client.close,
+    ]
     codes = []
 
     def run_calls() -> None:
@@ -143,6 +147,28 @@ def test_scans_timeout_excludes_progress_and_the_callers_pauses() -> None:
         assert next(rows).key == b"a"
         time.sleep(2.5)
         assert [row.key for row in rows] == [b"c"]
+
+
+def test_reader_times_out_only_after_the_interval_of_empty_batches(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("rowshard._client._IDLE_BATCH_INTERVAL", 5.0)
+    is_finished = threading.Event()
+
+    def generate_batches() -> Iterator[bytes]:
+        time.sleep(0.5)
+        yield api.ReadChangesResponse(batch_end=api.BatchEnd(cursor=b"next")).SerializeToString()
+        is_finished.wait(30)
+
+    with (
+        start_fake_gateway(ReadChanges=generate_batches) as address,
+        rowshard.Client(address, timeout=0.1) as client,
+    ):
+        batches = client.read_changes(b"")
+        assert next(batches).cursor == b"next"
+        with pytest.raises(rowshard.RowshardError, match=r"^TIMEOUT"):
+            next(batches)
+        is_finished.set()
 
 
 def test_reader_leaves_a_gateway_that_reports_a_lasting_delay() -> None:

@@ -129,6 +129,7 @@ def test_attempt_that_is_delayed_beyond_the_key_retention_has_no_effect(
         FaultProxy(gateway.port) as proxy,
         rowshard.Client(proxy.address) as source,
     ):
+        assert source.get(table, "row") is None  # A gateway's first call is slow.
         writer = source.create_writer()
         writer.put(table, "other", {"state": "open"}).wait_for_result()
         proxy.hold_requests()

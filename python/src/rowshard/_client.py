@@ -22,6 +22,9 @@ _Response = TypeVar("_Response")
 # Three years. A gRPC deadline far beyond that overflows, and the call then never returns.
 _MAX_TIMEOUT = 1e8
 
+# A gateway waits this long for changes before it sends an empty batch.
+_IDLE_BATCH_INTERVAL = 1.0
+
 
 class Client:
     """A client of one cluster's gateways. Thread-safe.
@@ -181,7 +184,10 @@ class Client:
                     elif time.monotonic() - delay_start_time > SILENCE_TIMEOUT:
                         raise GatewayDelayedError
 
-        return self._create_call("ReadChanges", request).stream_results(convert_responses)
+        call = ReadCall(
+            self._gateways, self._timeout + _IDLE_BATCH_INTERVAL, "ReadChanges", request
+        )
+        return call.stream_results(convert_responses)
 
     def close(self) -> None:
         """Closes the open writers, which raises a FlushError for their failures."""
