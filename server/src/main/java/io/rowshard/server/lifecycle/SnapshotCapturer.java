@@ -13,6 +13,7 @@ import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.SlicedExecutor;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
+import io.rowshard.server.standby.RangeProgresses;
 import io.rowshard.server.write.Flusher;
 import io.rowshard.server.write.GroupCommitter;
 import java.util.HashSet;
@@ -124,6 +125,11 @@ public final class SnapshotCapturer {
     Range range = ranges.find(rangeId);
     if (range == null || !range.isReadable()) {
       throw new RpcException(Code.UNAVAILABLE, "range " + rangeId + " is not open");
+    }
+    if (RangeProgresses.isBeingCopied(range)) {
+      throw new RpcException(
+          Code.UNAVAILABLE,
+          range + " is being copied from its primary, so it may lack rows or idempotency keys");
     }
     if (flushingRanges.contains(range)) {
       throw new RpcException(Code.UNAVAILABLE, range + " is still flushing an earlier capture");

@@ -34,6 +34,11 @@ public final class RangeProgresses {
     return merged.addAllSpans(upperCursor.getSpansList()).build();
   }
 
+  /** Returns whether a readable range is a standby's, and a copy of some keys is unfinished. */
+  public static boolean isBeingCopied(Range range) {
+    return ReplicationRoles.isStandby(range.getTable()) && describeRange(range).getCopying();
+  }
+
   /** Returns whether an open range is a standby's, and its cursor is too large for a merge. */
   public static boolean hasLargeCursor(Range range) {
     return ReplicationRoles.isStandby(range.getTable())

@@ -10,9 +10,10 @@ import io.rowshard.client.Put;
 import io.rowshard.client.TableOptions;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A standby's cursor through accepted losses and merges. */
+/** A standby's cursor through copies, accepted losses and merges. */
 @ForEachSeed
 class StandbyCursorScenarioTest extends StandbyScenario {
   StandbyCursorScenarioTest(long seed) {
@@ -50,6 +51,19 @@ class StandbyCursorScenarioTest extends StandbyScenario {
 
     assertThat(readStandby(KEY).orElseThrow().getValue("count")).isNotNull();
     assertThat(readStandby(KEY).orElseThrow().getLong("count")).isEqualTo(1);
+  }
+
+  @Test
+  void snapshotWaitsUntilTheCopyIsComplete() {
+    blockServers(cluster, primary.cluster);
+    simulation.await(admin.getReplications().createReplication(TABLE, getAddress(primary.cluster)));
+    assertFailure(admin.createSnapshot("early", List.of(TABLE)), "is being copied");
+    primary.network.heal();
+    awaitWatermark();
+    simulation.await(admin.createSnapshot("late", List.of(TABLE)));
+    simulation.await(admin.restoreSnapshot("late", TABLE, "restored"));
+
+    assertThat(simulation.await(client.get("restored", KEY))).isPresent();
   }
 
   /** The lower range has had an accepted loss, so the cursors have different loss numbers. */
