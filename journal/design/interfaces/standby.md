@@ -14,7 +14,7 @@ Losing a site loses everything since the last backup. A second cluster must foll
 | | | The public full copy. It has no idempotency keys, delete markers or expiry timestamps, and holds a whole row in memory. |
 | Where the cursor is | In each redo record, and in the manifest at a flush | An approximate cursor with idempotent application. A repeated suffix is not idempotent, and a row would go back while its keys do not. |
 | The log record | An ordinary record of a private session | A new kind of record, which every path of the recovery would have to know |
-| Expiry | Reads use the standby's clock, and merges the primary's expiry time at the last contact. An append whose base has expired copies the span again. | Cutoffs in each page. Reads would show expired cells during an outage, and each span would store two more values. |
+| Expiry | The primary's cutoff in each response, which is not stored. Reads show expired cells during an outage. | The standby's own clock for reads, as in release 0.3.0. [Cells vanished and returned](../../bugs/standby/cell-vanishes-and-returns.md). |
 | Role changes | Each coordinator only reads its peer, and derives its next role with a pure function. | Commands between the clusters, or a command line that drives both. Each needs its own rules for lost and delayed messages. |
 | A restarted primary | It takes writes at once, and is fenced at its first contact. | Refusing writes until the standby answers. The loss of the standby's site would then stop the primary at its next restart. |
 | `waitUntilStandbyApplied` | Positions, through any server, which shares one call to the coordinator among its writers | The watermark, which depends on clocks |
@@ -151,9 +151,16 @@ and the network is dearer there than on loopback.
 The coordinator used to ask the owners for their progress at the end of one round, and read the answers 500 ms later in the next. It now asks 100 ms before the round. In one simultaneous pair on loopback at 1,500 rows/s,
 the lag fell from 1,207 to 818 ms at p50, and from 1,536 to 1,109 ms at p99. The runs above precede that change.
 
+## A simulation of expiry, streams and rollbacks
+
+The simulation of release 0.3.0 had no time to live, consumer or rollback, and its cuts always affected coordinators and servers alike. Tests on real processes found five wrong answers in those gaps.
+
+The check of expiry needs no clock and no model of the options: each append adds a new number, and a number that a read has hidden must not return. A consumer keeps, for each row, the set of write counts that explain its changes, because a delete or a repeated put makes one state ambiguous.
+With the servers' code of release 0.3.0, 19 of the first 40 seeds fail: 8 in a stream, 7 in expiry and 4 after a rollback.
+
 ## What remains
 
-- **Checks:** 5,000 seeds of `--standby`; 480 have passed with verifications and rejoins, 130 of them with wrong clocks. Its table has no time to live.
+- **Checks:** 5,000 seeds of `--standby`. The simulation accepts no loss before a merge, which only a scenario covers.
 - **Scale:** nothing has run above seven servers. Each server of the standby holds the primary's routes as objects (`SourceRoutes`), and `StandbyProgress.summarize` visits all ranges at each tick of the coordinator, for the gauges. Run `FleetLoad` with a standby.
 - **`promote --allow-incomplete`:** it should give the ranges that are being copied a `LossBound`, so that replays are refused there. `replication delete --force` does not.
 - The gateway lacks `waitUntilStandbyApplied`, and `rowshard status` does not list replications.

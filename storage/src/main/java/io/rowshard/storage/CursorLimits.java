@@ -2,7 +2,6 @@ package io.rowshard.storage;
 
 import static java.util.Comparator.comparingLong;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import io.rowshard.protocol.Limits;
@@ -73,7 +72,7 @@ public final class CursorLimits {
     SourceProgress lowest =
         progresses.stream().min(comparingLong(SourceProgress::getPosition)).orElseThrow();
     return spans.get(0).toBuilder()
-        .setEndKey(Iterables.getLast(spans).getEndKey())
+        .setEndKey(spans.get(spans.size() - 1).getEndKey())
         .setProgress(
             SourceSpans.createNewCopy(lowest).toBuilder()
                 .setLacksRows(progresses.stream().anyMatch(SourceProgress::getLacksRows)))

@@ -116,13 +116,15 @@ final class PullBatch {
     List<Pull> candidates = new ArrayList<>();
     int candidateBytes = 0;
     for (SourceInterval interval : server.intervals) {
-      if (candidates.size() >= MAX_VISITED_SPAN_COUNT || candidateBytes >= MAX_REQUEST_BYTES) {
+      if (candidates.size() >= MAX_VISITED_SPAN_COUNT) {
         break;
       }
-      if (admitsPages.test(interval)) {
+      if ((candidateBytes < MAX_REQUEST_BYTES || interval.isCopying)
+          && admitsPages.test(interval)) {
         // A response may omit the last spans, so those that are furthest behind come first.
         List<SourceSpan> spans = new ArrayList<>(interval.listSpans());
         spans.sort(comparingLong(span -> span.getProgress().getPosition()));
+        interval.isCopying = spans.stream().anyMatch(span -> span.getProgress().hasCopyPoint());
         for (SourceSpan span : spans) {
           Pull pull = new Pull(interval, span, null);
           candidates.add(pull);

@@ -12,6 +12,9 @@ final class SourceInterval {
   /** When the keys need their next request. */
   long dueNanos = Long.MIN_VALUE;
 
+  /** Whether a span was being copied when the spans were last listed for a request. */
+  boolean isCopying = true;
+
   /** Why the last page of the keys failed, or empty. */
   String problem = "";
 

@@ -404,13 +404,14 @@ final class TablePuller {
       List<Pull> unansweredPulls = pulls.subList(pageCount, pulls.size());
       Iterables.concat(unansweredPulls, batch.getOmittedPulls())
           .forEach(pull -> intervalsWithBacklog.add(pull.interval()));
-      for (Pull pull : pulls.subList(0, pageCount)) {
+      for (int index = 0; index < pageCount; index++) {
+        Pull pull = pulls.get(index);
         SourceInterval interval = pull.interval();
         interval.problem = problems.getOrDefault(interval, "");
         boolean isUrgent = interval.problem.isEmpty() && intervalsWithBacklog.contains(interval);
         interval.dueNanos = isUrgent ? nowNanos : startNanos + POLL_INTERVAL_NANOS;
         // The copy that got the most of the response continues in the next request.
-        if (!isUrgent || pull != pulls.get(0) || !pull.getProgress().hasCopyPoint()) {
+        if (!isUrgent || index > 0 || !pull.getProgress().hasCopyPoint()) {
           server.moveToEnd(interval);
         }
       }

@@ -15,6 +15,7 @@ import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.testing.history.Choices;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +128,12 @@ final class ReplicatedRow {
     return new Put(StandbySimulation.TABLE, key).add(column, toBytes(number + "x".repeat(length)));
   }
 
+  /** Returns whether a write after the first {@code count} has changed the row, and was saved. */
+  boolean hasSavedChangeAfter(int count) {
+    int index = skipWritesWithoutEffect(count);
+    return index < steps.size() && steps.get(index).savedMillis != Long.MAX_VALUE;
+  }
+
   /** Returns the number of writes that were acknowledged before {@code timeMillis}. */
   int countSavedBefore(long timeMillis) {
     return (int) steps.stream().filter(step -> step.savedMillis < timeMillis).count();
@@ -136,6 +143,11 @@ final class ReplicatedRow {
    * Returns the least number of writes, from {@code minCount} on, that yields {@code row}, or -1.
    */
   int findWriteCount(Optional<Row> row, int minCount) {
+    return findWriteCounts(row).nextSetBit(minCount);
+  }
+
+  /** Returns each number of writes that yields {@code row}. */
+  BitSet findWriteCounts(Optional<Row> row) {
     Map<String, String> cells = new TreeMap<>();
     row.ifPresent(
         found ->
@@ -144,10 +156,39 @@ final class ReplicatedRow {
                 .forEach(
                     column ->
                         cells.put(toText(column), toText(requireNonNull(found.getValue(column))))));
-    return IntStream.rangeClosed(minCount, steps.size())
-        .filter(count -> cells.equals(count == 0 ? Map.of() : steps.get(count - 1).state))
-        .findFirst()
-        .orElse(-1);
+    BitSet counts = new BitSet();
+    IntStream.rangeClosed(0, steps.size())
+        .filter(count -> cells.equals(getState(count)))
+        .forEach(counts::set);
+    return counts;
+  }
+
+  private Map<String, String> getState(int writeCount) {
+    return writeCount == 0 ? Map.of() : steps.get(writeCount - 1).state;
+  }
+
+  /** Returns the highest number of writes up to which the state stays that after {@code count}. */
+  int skipWritesWithoutEffect(int count) {
+    int lastCount = count;
+    while (lastCount < steps.size() && getState(lastCount + 1).equals(getState(count))) {
+      lastCount++;
+    }
+    return lastCount;
+  }
+
+  /**
+   * Returns the numbers of writes that one change can reach from {@code counts}. Only a write
+   * without an idempotency key can be repeated, or be a change without an effect.
+   */
+  BitSet listNextWriteCounts(BitSet counts) {
+    BitSet nextCounts = new BitSet();
+    counts.stream()
+        .forEach(
+            count -> {
+              int nextCount = skipWritesWithoutEffect(count) + 1;
+              nextCounts.set(hasIdempotencyKeys() ? nextCount : count, nextCount + 1);
+            });
+    return nextCounts;
   }
 
   private static byte[] toBytes(String text) {

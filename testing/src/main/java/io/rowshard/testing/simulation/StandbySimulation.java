@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
@@ -39,16 +40,19 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One seed with two clusters. A table is copied and followed under load, switchovers, and faults in
- * both clusters and their link. The seed ends with a switchover, or with the loss of the primary
- * and a forced promotion, and then replays every keyed write.
+ * One seed with two clusters. A table is copied and followed under load, switchovers, purges, and
+ * faults in both clusters and their link, while consumers read both streams. The seed ends with a
+ * switchover, or with the loss or a rollback of the primary and a forced promotion, and then
+ * replays every keyed write.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Commands during the faults may fail.
 public final class StandbySimulation {
@@ -71,6 +75,13 @@ public final class StandbySimulation {
           FaultType.CLIENT_CRASH,
           FaultType.CLIENT_PAUSE);
 
+  /** The connections between the sites that a cut affects. */
+  private enum Link {
+    ALL,
+    COORDINATORS,
+    SERVERS
+  }
+
   private final Simulation simulation;
   private final Choices choices;
   private final List<Site> sites;
@@ -79,6 +90,8 @@ public final class StandbySimulation {
   private final Counts counts;
   private final FaultSchedule linkFaults;
   private final Map<Site, String> lastRoles = new HashMap<>();
+  private final List<StandbyConsumer> consumers = new ArrayList<>();
+  private @Nullable StandbyExpiryWorkload expiryWorkload;
   private boolean isProbing = true;
   private int pendingCommandCount;
 
@@ -106,6 +119,7 @@ public final class StandbySimulation {
             });
     Duration linkDelay = choices.chooseDuration(1, 60);
     forEachLink(
+        Link.ALL,
         (source, target) -> simulation.getNetwork().setLinkDelay(source, target, linkDelay));
   }
 
@@ -125,7 +139,13 @@ public final class StandbySimulation {
     if (choices.isChosen(0.5)) {
       scheduleFaults(choices.chooseDuration(2_000, 10_000));
     }
-    createStandby();
+    createStandby(TABLE);
+    workload.setWrittenSites(sites);
+    if (expiryWorkload != null) {
+      createStandby(StandbyExpiryWorkload.TABLE);
+      expiryWorkload.start();
+    }
+    sites.stream().filter(site -> choices.isChosen(0.7)).forEach(this::startConsumer);
     probeSites();
     Duration period = choices.chooseDuration(8_000, 50_000);
     scheduleFaults(period);
@@ -139,34 +159,75 @@ public final class StandbySimulation {
     Site standby = awaitCurrentStandby();
     Site primary = getPeer(standby);
     verifyStandby(standby);
-    if (choices.isChosen(0.5)) {
-      switchOver(primary, standby);
-    } else {
-      losePrimary(primary, standby);
+    if (expiryWorkload != null) {
+      expiryWorkload.stop();
     }
-    for (int number = 0; number < ERASED_WRITE_COUNT; number++) {
-      Mutation repetition = createErasedWrite(number);
-      checkInvariant(
-          repeatCall(standby, () -> standby.client.write(repetition.createCopy())).isDuplicate(),
-          Kind.UNREPLICATED_WRITE,
-          "site=%s lacks a key of the erased row",
-          standby);
+    if (choices.isChosen(0.4)) {
+      switchOver(primary, standby);
+    } else if (choices.isChosen(0.6)) {
+      losePrimary(primary, standby);
+    } else {
+      rollBackPrimary(primary, standby);
     }
     Counts total = sites.get(0).cluster.collectCounts();
     sites.get(1).cluster.collectCounts().asMap().forEach(total::add);
     return new Result(simulation.getTraceHash(), total.asMap());
   }
 
+  private void verifyErasedKeys(Site site) {
+    for (int number = 0; number < ERASED_WRITE_COUNT; number++) {
+      Mutation repetition = createErasedWrite(number);
+      checkInvariant(
+          repeatCall(site, () -> site.client.write(repetition.createCopy())).isDuplicate(),
+          Kind.UNREPLICATED_WRITE,
+          "site=%s lacks a key of the erased row",
+          site);
+    }
+  }
+
+  /** Reports a violation in a callback through the simulation. */
+  static void runCheck(Simulation simulation, Runnable check) {
+    try {
+      check.run();
+    } catch (ViolationError e) {
+      simulation.fail(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private void startConsumer(Site site) {
+    if (site == sites.get(1)) {
+      site.administrator
+          .getAdmin()
+          .enableChangeStream(TABLE, choices.chooseDuration(2_000, 120_000));
+    }
+    StandbyConsumer consumer =
+        new StandbyConsumer(
+            site,
+            choices,
+            workload.getRows(),
+            () ->
+                sites.stream()
+                    .allMatch(each -> each.faults.getClockFaults().wereMostClocksCorrect()));
+    consumers.add(consumer);
+    consumer.start();
+  }
+
   private Site getPeer(Site site) {
     return sites.get(1 - sites.indexOf(site));
   }
 
-  private void forEachLink(BiConsumer<SimulatedMachine, SimulatedMachine> action) {
+  private void forEachLink(Link link, BiConsumer<SimulatedMachine, SimulatedMachine> action) {
     for (Site site : sites) {
-      site.listMachines()
-          .forEach(
-              source ->
-                  getPeer(site).listMachines().forEach(target -> action.accept(source, target)));
+      SimulatedCluster peer = getPeer(site).cluster;
+      for (Node source : site.cluster.getNodes()) {
+        for (Node target : peer.getNodes()) {
+          boolean joinsServers =
+              site.cluster.getServers().contains(source) && peer.getServers().contains(target);
+          if (link == Link.ALL || joinsServers == (link == Link.SERVERS)) {
+            action.accept(source.getMachine(), target.getMachine());
+          }
+        }
+      }
     }
   }
 
@@ -207,6 +268,9 @@ public final class StandbySimulation {
     if (choices.isChosen(0.5)) {
       simulation.await(admin.enableChangeStream(TABLE, choices.chooseDuration(2_000, 6_000)));
     }
+    if (choices.isChosen(0.5)) {
+      expiryWorkload = new StandbyExpiryWorkload(simulation, choices, sites);
+    }
   }
 
   private static Mutation createErasedWrite(int number) {
@@ -216,20 +280,19 @@ public final class StandbySimulation {
   }
 
   /** An attempt that times out may have created the table. */
-  private void createStandby() {
+  private void createStandby(String table) {
     Site standby = sites.get(1);
     for (int attempt = 0; ; attempt++) {
       Throwable failure =
           simulation.await(
               standby
                   .getReplications()
-                  .createReplication(TABLE, sites.get(0).getAddresses())
+                  .createReplication(table, sites.get(0).getAddresses())
                   .handle((result, cause) -> cause),
               CATCH_UP_TIMEOUT);
       if (failure == null
           || (failure instanceof RowshardException known
               && known.getCode() == ErrorCode.TABLE_EXISTS)) {
-        workload.setWrittenSites(sites);
         return;
       }
       checkInvariant(attempt < 3, Kind.NO_RECOVERY, "createReplication keeps failing: %s", failure);
@@ -255,9 +318,11 @@ public final class StandbySimulation {
     }
     Duration duration = choices.chooseDuration(500, 25_000);
     double share = choices.isChosen(0.6) ? 1 : choices.random().nextDouble();
-    LOG.info("Cutting share={} of the links between the sites for {}", share, duration);
-    counts.increment("standby.link_partitions");
+    Link link = choices.chooseElement(List.of(Link.values()));
+    LOG.info("Cutting share={} of the links of kind={} for {}", share, link, duration);
+    counts.increment("standby.link_partitions." + link.name().toLowerCase(Locale.ROOT));
     forEachLink(
+        link,
         (source, target) -> {
           if (choices.isChosen(share)) {
             linkFaults.blockLink(source, target, duration);
@@ -279,7 +344,19 @@ public final class StandbySimulation {
           trackCommand(site.getReplications().promoteStandby(TABLE, /* force= */ false));
         });
     scheduleRepeatedly(period, 4, () -> startVerification(choices.chooseElement(sites)));
-    if (choices.isChosen(0.2)) {
+    if (expiryWorkload != null) {
+      scheduleRepeatedly(period, 8, expiryWorkload::changeTimeToLive);
+      scheduleRepeatedly(
+          period,
+          2,
+          () ->
+              trackCommand(
+                  choices
+                      .chooseElement(sites)
+                      .getReplications()
+                      .promoteStandby(StandbyExpiryWorkload.TABLE, /* force= */ false)));
+    }
+    if (choices.isChosen(0.3)) {
       scheduleRepeatedly(
           period,
           2,
@@ -296,14 +373,7 @@ public final class StandbySimulation {
   private void startVerification(Site site) {
     site.getReplications()
         .verifyReplication(TABLE)
-        .thenAccept(
-            result -> {
-              try {
-                checkVerification(site, result);
-              } catch (ViolationError e) {
-                simulation.fail(String.valueOf(e.getMessage()), e);
-              }
-            });
+        .thenAccept(result -> runCheck(simulation, () -> checkVerification(site, result)));
   }
 
   private void checkVerification(Site site, ReplicationVerification result) {
@@ -444,15 +514,14 @@ public final class StandbySimulation {
           expected.get(index));
     }
     workload.replayKeyedWrites(standby, Long.MAX_VALUE);
+    verifyErasedKeys(standby);
   }
 
   /** A server of the standby, or its coordinator, may fail during the promotion. */
   private void losePrimary(Site primary, Site standby) {
     simulation.runFor(choices.chooseDuration(100, 3_000));
     LOG.info("Losing site={}", primary);
-    isProbing = false;
-    workload.setWrittenSites(List.of(primary));
-    workload.stopWrites(/* retries= */ false);
+    stopClients(primary);
     primary.listMachines().forEach(SimulatedMachine::cutPower);
     simulation.runFor(choices.chooseDuration(1, 1_000));
     if (choices.isChosen(0.5)) {
@@ -474,14 +543,7 @@ public final class StandbySimulation {
       awaitCurrentStandby();
       primary.listMachines().forEach(SimulatedMachine::cutPower);
     }
-    ReplicationStatus status =
-        repeatCall(
-            standby, () -> standby.getReplications().promoteStandby(TABLE, /* force= */ true));
-    counts.add("standby.switchovers", status.generation() - 1);
-    counts.increment("standby.forced_promotions");
-    long windowStartMillis = status.lossWindowStart().orElseThrow().toEpochMilli();
-    workload.verifyRows(standby, windowStartMillis);
-    workload.replayKeyedWrites(standby, windowStartMillis);
+    forcePromotion(standby);
     primary.cluster.getNodes().forEach(Node::start);
     primary.recoverRanges();
     primary.cluster.waitUntilAbsent(
@@ -493,6 +555,60 @@ public final class StandbySimulation {
     awaitCurrentStandby();
     verifyStandby(primary);
     counts.increment("standby.rejoins");
+  }
+
+  /** The attempts that are in flight keep their outcome, and none is repeated. */
+  private void stopClients(Site primary) {
+    isProbing = false;
+    consumers.forEach(StandbyConsumer::stop);
+    workload.setWrittenSites(List.of(primary));
+    workload.stopWrites(/* retries= */ false);
+  }
+
+  private void forcePromotion(Site standby) {
+    ReplicationStatus status =
+        repeatCall(
+            standby, () -> standby.getReplications().promoteStandby(TABLE, /* force= */ true));
+    counts.add("standby.switchovers", status.generation() - 1);
+    counts.increment("standby.forced_promotions");
+    long windowStartMillis = status.lossWindowStart().orElseThrow().toEpochMilli();
+    workload.verifyRows(standby, windowStartMillis);
+    workload.replayKeyedWrites(standby, windowStartMillis);
+    verifyErasedKeys(standby);
+  }
+
+  /** The primary returns to a copy of its disks, which lacks writes that the standby has. */
+  private void rollBackPrimary(Site primary, Site standby) {
+    Runnable rollback = primary.cluster.prepareRollback();
+    // A position from the second of the copy is in both histories.
+    simulation.runFor(Duration.ofSeconds(3));
+    List<Integer> stepCounts = workload.getRows().stream().map(row -> row.steps.size()).toList();
+    simulation.runFor(choices.chooseDuration(2_000, 8_000));
+    stopClients(primary);
+    primary.cluster.waitUntilAbsent(workload::findPendingWrites, CATCH_UP_TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(6));
+    repeatCall(primary, () -> primary.getReplications().waitUntilStandbyApplied(TABLE));
+    List<ReplicatedRow> changedRows =
+        Streams.zip(
+                workload.getRows().stream(),
+                stepCounts.stream(),
+                (row, count) -> Stream.of(row).filter(each -> each.hasSavedChangeAfter(count)))
+            .flatMap(Function.identity())
+            .toList();
+    LOG.info("Rolling back site={}", primary);
+    counts.increment("standby.rollbacks");
+    if (choices.isChosen(0.5)) {
+      forEachLink(Link.COORDINATORS, simulation.getNetwork()::block);
+    }
+    rollback.run();
+    RollbackCheck check = new RollbackCheck(choices, primary, standby, changedRows);
+    check.overwriteRows();
+    if (!changedRows.isEmpty() && choices.isChosen(0.5)) {
+      check.verifyRowsAfterLoss();
+    } else {
+      workload.verifyRows(standby, Long.MAX_VALUE);
+      forcePromotion(standby);
+    }
   }
 
   private void verifyRefusal(Site site) {

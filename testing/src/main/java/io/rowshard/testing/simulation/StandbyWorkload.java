@@ -16,7 +16,6 @@ import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.Simulation;
 import io.rowshard.testing.history.Choices;
 import io.rowshard.testing.history.Violation.Kind;
-import io.rowshard.testing.history.ViolationError;
 import io.rowshard.testing.simulation.ReplicatedRow.Step;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,6 +67,10 @@ final class StandbyWorkload {
             new ReplicatedRow(choices.chooseElement(List.of(ReplicatedRow.Kind.values())), key));
       }
     }
+  }
+
+  List<ReplicatedRow> getRows() {
+    return rows;
   }
 
   /** Lets a write that one site refuses or leaves unknown try the other. */
@@ -136,13 +139,9 @@ final class StandbyWorkload {
     site.client
         .get(StandbySimulation.TABLE, row.key)
         .thenAccept(
-            found -> {
-              try {
-                verifyRow(site, row, found, minCount);
-              } catch (ViolationError e) {
-                simulation.fail(String.valueOf(e.getMessage()), e);
-              }
-            });
+            found ->
+                StandbySimulation.runCheck(
+                    simulation, () -> verifyRow(site, row, found, minCount)));
   }
 
   private int getMinCount(Site site, ReplicatedRow row, long watermarkMillis) {

@@ -40,11 +40,16 @@ class StandbyCapacityScenarioTest extends StandbyScenario {
       primary.save(new Put(TABLE, keys.get(index)).add("value", KEY));
     }
     primary.network.heal();
-    awaitWatermark();
+    for (int round = 0; round < 10; round++) {
+      // The positions of idle servers are equal, so their spans would merge too.
+      keys.forEach(key -> primary.save(new Put(TABLE, key).add("value", KEY)));
+    }
     simulation.await(admin.flushTable(TABLE));
+    awaitWatermark();
     partitionSites();
     simulation.await(promoteStandby(/* force= */ true));
 
+    assertThat(cluster.getMetadata().getRanges()).hasSizeBetween(2, 35);
     assertThat(keys).allMatch(key -> readStandby(key).isPresent());
     assertThat(cluster.collectCounts().get("rowshard.server.standby.resyncs")).isZero();
   }

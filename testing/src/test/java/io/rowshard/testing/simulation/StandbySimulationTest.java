@@ -78,6 +78,8 @@ class StandbySimulationTest {
     assertThat(totals.get("standby.replayed_writes")).isPositive();
     assertThat(totals.get("standby.compared_cells")).isPositive();
     assertThat(totals.get("standby.compared_keys")).isPositive();
+    assertThat(totals.get("standby.stream_changes")).isPositive();
+    assertThat(totals.get("standby.expired_numbers")).isPositive();
   }
 
   @ParameterizedTest
