@@ -22,6 +22,7 @@ import io.rowshard.coordinator.service.AdminService;
 import io.rowshard.coordinator.service.ChangeStreams;
 import io.rowshard.coordinator.service.CommitQueue;
 import io.rowshard.coordinator.service.CommitService;
+import io.rowshard.coordinator.service.LeaseRenewals;
 import io.rowshard.coordinator.service.MembershipService;
 import io.rowshard.coordinator.service.PurgeService;
 import io.rowshard.coordinator.service.RegistrationQueue;
@@ -83,6 +84,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
   private final SnapshotService snapshots;
   private final PurgeService purges;
   private final ChangeStreams changeStreams;
+  private final LeaseRenewals leases;
   private final CommitService commits;
   private final CommitQueue commitQueue;
   private final WatchService watches;
@@ -153,6 +155,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     fileMover = new FileMover(loop, config, metadata, snapshotRunCopies, metrics, channelFactory);
     admissions = new ServerAdmissions(metadata, committer, term, failureDetector);
     changeStreams = new ChangeStreams(loop, metadata, committer);
+    leases = new LeaseRenewals(metadata, committer);
     membership =
         new MembershipService(
             metadata,
@@ -164,7 +167,8 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
             replicas,
             admissions,
             healthMonitor::getSlowServerIds,
-            changeStreams);
+            changeStreams,
+            leases);
     registrations = new RegistrationQueue(loop, config, metadata, assigner);
     purges = new PurgeService(loop, metadata, committer, channelFactory);
     commits =
@@ -278,6 +282,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     }
     batchMapVersion = mapVersion;
     commitQueue.resumeCommits();
+    leases.onBatchStart();
   }
 
   @Override

@@ -19,6 +19,7 @@ import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -229,7 +231,11 @@ class MetadataLoaderTest {
     assertThat(expected.getFiles().getRunBytes()).isPositive();
     assertThat(describeFiles(metadata.getFiles())).isEqualTo(describeFiles(expected.getFiles()));
     assertThat(describeIndexes(metadata)).isEqualTo(describeIndexes(expected));
-    assertThat(metadata.getBudget()).usingRecursiveComparison().isEqualTo(expected.getBudget());
+    assertThat(metadata.getBudget())
+        .usingRecursiveComparison()
+        .withComparatorForFields(
+            Comparator.comparingLong(LongSupplier::getAsLong), "serverBudget.mapBytes")
+        .isEqualTo(expected.getBudget());
   }
 
   private static List<Object> describeIndexes(Metadata metadata) {

@@ -37,6 +37,9 @@ public final class Log {
   /** Since when {@link #appliedMapVersion} has been unchanged and has lacked a table's change. */
   public OptionalLong unconfirmedSinceNanos = OptionalLong.empty();
 
+  /** On the server's clock, when it sent the last heartbeat that preceded a commit of this term. */
+  public OptionalLong leaseStartNanos = OptionalLong.empty();
+
   /** Whether this term has fenced the log, so that its server can answer no more requests. */
   boolean isFenced;
 

@@ -49,6 +49,7 @@ public final class MembershipService {
   private final Supplier<List<Integer>> slowServerIds;
   private final ChangeStreams changeStreams;
   private final QuotaAllocator quotas;
+  private final LeaseRenewals leases;
 
   public MembershipService(
       Metadata metadata,
@@ -60,9 +61,11 @@ public final class MembershipService {
       ReplicaService replicas,
       ServerAdmissions admissions,
       Supplier<List<Integer>> slowServerIds,
-      ChangeStreams changeStreams) {
+      ChangeStreams changeStreams,
+      LeaseRenewals leases) {
     this.changeStreams = changeStreams;
     quotas = new QuotaAllocator(this::hasQuota, logId -> metadata.getOpenLog(logId) != null);
+    this.leases = leases;
     this.metadata = metadata;
     this.committer = committer;
     this.assigner = assigner;
@@ -200,6 +203,9 @@ public final class MembershipService {
     }
     response.putAllQuotaShares(
         quotas.allocateShares(request.getLogId(), request.getQuotaDemandsMap()));
+    if (request.hasSendNanos()) {
+      response.setLeaseStartNanos(leases.renewLease(log, request.getSendNanos()));
+    }
     expiryTime.addTimes(response, log);
     response.setTick(changeStreams.getCommittedTick());
     response.setTickTermId(metadata.getTickTerms().getLastTermId());

@@ -7,10 +7,11 @@ import io.rowshard.protocol.proto.ServerInfo;
 /**
  * The rules that stop an owner whose log no fence can reach. All times are on monotonic clocks.
  *
- * <p>Only two things renew a lease: a heartbeat response for an open log, and confirmations from a
- * majority of the {@linkplain #isMember member} machines <em>in the owner's map</em>. A coordinator
- * <em>revokes</em> a lease by closing the log and rewriting the owner's map entry. A server that
- * has applied that map version never confirms the log again, even after a restart.
+ * <p>Only two things renew a lease: a heartbeat of an open log that a commit of its coordinator's
+ * term has followed, and confirmations from a majority of the {@linkplain #isMember member}
+ * machines <em>in the owner's map</em>. A coordinator <em>revokes</em> a lease by closing the log
+ * and rewriting the owner's map entry. A server that has applied that map version never confirms
+ * the log again, even after a restart.
  *
  * <p>Invariant: a fence is omitted only {@link #EXPIRY_WAIT_NANOS} after the lease is revoked and
  * the servers that have not applied the revocation are either no majority in any map that the owner
@@ -23,7 +24,8 @@ public final class LogLeases {
   public static final long DURATION_NANOS = SECONDS.toNanos(10);
 
   /**
-   * A coordinator's wait for the expiry. It includes a deposed leader's last heartbeat responses.
+   * A coordinator's wait for the expiry. It includes the last heartbeat responses of a deposed
+   * leader of release 0.3.0, which awaits no commit.
    */
   public static final long EXPIRY_WAIT_NANOS = DURATION_NANOS + SECONDS.toNanos(5);
 

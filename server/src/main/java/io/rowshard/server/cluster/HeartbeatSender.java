@@ -158,6 +158,7 @@ public final class HeartbeatSender {
     repeatTimer = loop.schedule(intervalNanos * 9 / 8 / heartbeatsPerStatus, this::sendHeartbeat);
     HeartbeatRequest request =
         status.toBuilder()
+            .setSendNanos(loop.getMonotonicNanos())
             .setHighestMetadataVersion(metadataVersion.getAsLong())
             .setLogStallMillis(
                 (int) Math.max(status.getLogStallMillis(), NANOSECONDS.toMillis(delayNanos)))

@@ -186,7 +186,12 @@ public final class Membership {
         handleLogClosed();
         return;
       }
-      context.segments().renewLease(context.loop().getMonotonicNanos() - roundTripNanos);
+      context
+          .segments()
+          .renewLease(
+              response.hasLeaseStartNanos()
+                  ? response.getLeaseStartNanos()
+                  : context.loop().getMonotonicNanos() - roundTripNanos);
       context.engine().getPositions().advanceTick(response.getTick(), response.getTickTermId());
       if (currentHost != null) {
         currentHost.getHeartbeater().handleResponse(response, roundTripNanos);

@@ -69,6 +69,40 @@ class LogLeaseScenarioTest {
     scenario.awaitFailure(scenario.client.write(Scenario.createPut("late")));
   }
 
+  /** A leader that was deposed during a pause cannot commit either, and does not know it yet. */
+  @Test
+  void coordinatorThatCommitsNothingRenewsNoLease() {
+    scenario.cluster.getStore().setExtraLatency(Duration.ofSeconds(25));
+    dropConfirmations();
+    simulation.runFor(Duration.ofSeconds(11));
+
+    CompletableFuture<WriteResult> write = scenario.client.write(Scenario.createAppend("a"));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(write).isNotDone();
+  }
+
+  @Test
+  void coordinatorWithSlowCommitsRenewsLeasesWithoutGrantors() {
+    scenario.cluster.getStore().setExtraLatency(Duration.ofSeconds(2));
+    dropConfirmations();
+
+    for (int index = 0; index < 30; index++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      simulation.await(scenario.client.write(Scenario.createAppend("a")), Duration.ofSeconds(1));
+    }
+
+    assertThat(scenario.readText("list")).isEqualTo("a".repeat(30));
+  }
+
+  private void dropConfirmations() {
+    scenario.network.setFrameFilter(
+        (source, target, frame) ->
+            Scenario.getMethodId(frame) == SegmentMethods.CONFIRM_MEMBERSHIP.id()
+                ? Verdict.DISCARD_REST
+                : Verdict.DELIVER);
+  }
+
   @Test
   void heldWriteTakesEffectOnceAfterThePartitionHeals() {
     scenario.cluster.getCoordinators().forEach(Node::kill);
