@@ -76,4 +76,4 @@ Collect the logs of all nodes, because some lines come from others:
 | `declare-lost` without a quorum | Each coordinator | `Election` |
 | Failed in the client, as for an absent table | The active coordinator, if the client's report reaches it | `report_failure` |
 
-A command that times out before it reaches a node that could run it is not logged.
+A command that times out before it reaches a node that could run it is not logged. Release 0.4.0 [logs every refusal](../../bugs/security/refused-commands-not-audited.md).

@@ -59,6 +59,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -286,6 +287,19 @@ final class SecuredClusterTest {
           Duration.ofSeconds(10), () -> Pattern.compile(pattern).matcher(readLogs()).find());
       assertThat(readLogs()).containsPattern(pattern).doesNotContain("private-key");
     }
+  }
+
+  @Test
+  void logHasEveryRefusedCommandOfOneClient() throws IOException {
+    List<String> names = IntStream.range(100, 600).mapToObj(index -> "refused-" + index).toList();
+    try (RowshardClient client = connect("client")) {
+      assertThat(names)
+          .map(name -> findErrorCode(() -> client.admin().deleteSnapshot(name)))
+          .containsOnly(ErrorCode.PERMISSION_DENIED);
+    }
+
+    Polling.waitUntil(Duration.ofSeconds(10), () -> names.stream().allMatch(readLogs()::contains));
+    assertThat(names).allMatch(readLogs()::contains);
   }
 
   private String readLogs() throws IOException {

@@ -21,7 +21,6 @@ public final class AuditLog {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
   private static final int MAX_COMMAND_LENGTH = 2000;
   private static final int MAX_REFUSED_REQUEST_BYTES = 8 << 10;
-  private static final int MAX_UNSAMPLED_REFUSAL_COUNT = 128;
 
   private AuditLog() {}
 
@@ -54,16 +53,14 @@ public final class AuditLog {
 
   /**
    * Logs a call for which the caller lacks the role. {@code refusalCount} counts those of its
-   * connection. Above a limit only its powers of two are logged, so that a loop fills no disk.
+   * connection.
    */
   static void recordRefusal(
       Method<?, ?> method, ByteBuf body, PeerIdentity caller, long refusalCount) {
-    if (refusalCount <= MAX_UNSAMPLED_REFUSAL_COUNT || Long.bitCount(refusalCount) == 1) {
-      logCommand(
-          caller.name(),
-          "refused role=%s refusal_count=%d %s"
-              .formatted(caller.role(), refusalCount, formatRefusedCall(method, body)));
-    }
+    logCommand(
+        caller.name(),
+        "refused role=%s refusal_count=%d %s"
+            .formatted(caller.role(), refusalCount, formatRefusedCall(method, body)));
   }
 
   private static String formatRefusedCall(Method<?, ?> method, ByteBuf body) {

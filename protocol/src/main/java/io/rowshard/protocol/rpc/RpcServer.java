@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 public final class RpcServer {
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
 
+  /** Each refusal for a caller's role is logged. Further ones cost the caller a new handshake. */
+  private static final int MAX_REFUSAL_COUNT = 128;
+
   /** Serves one method. */
   public interface Handler<Q, R> {
     void handle(Q request, Responder<R> responder);
@@ -123,6 +126,11 @@ public final class RpcServer {
       PeerIdentity caller = getIdentity();
       if (!caller.role().includes(method.requiredRole())) {
         AuditLog.recordRefusal(method, body, caller, ++refusalCount);
+        // The earlier refusals must have been sent, or the caller would repeat all of them.
+        if (refusalCount > MAX_REFUSAL_COUNT && connection.getPendingBytes() == 0) {
+          closeWithWarning("it has had " + refusalCount + " calls refused for its role");
+          return;
+        }
         responder.fail(
             Code.PERMISSION_DENIED,
             "%s needs role %s, but certificate '%s' has role %s"
