@@ -1,11 +1,10 @@
 package io.rowshard.hbase;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
+
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
-import com.google.common.io.ByteArrayDataInput;
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
 import io.rowshard.client.SchemaAdmin.EncodedSchema;
+import io.rowshard.protocol.cluster.StoredSchema;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -23,7 +22,6 @@ import org.apache.hadoop.hbase.util.Bytes;
  *     whether its own change was committed
  */
 record SchemaRecord(Schema schema, List<Long> changeIds) {
-  private static final int FORMAT_VERSION = 3;
   private static final int MAX_CHANGE_ID_COUNT = 32;
 
   SchemaRecord(Schema schema) {
@@ -59,61 +57,45 @@ record SchemaRecord(Schema schema, List<Long> changeIds) {
   }
 
   byte[] encodeRecord() {
-    ByteArrayDataOutput output = ByteStreams.newDataOutput();
-    output.writeByte(FORMAT_VERSION);
-    output.writeBoolean(schema.disabled());
     TableDescriptor descriptor = schema.descriptor();
-    writeArray(
-        output,
-        descriptor == null
-            ? HConstants.EMPTY_BYTE_ARRAY
-            : TableDescriptorBuilder.toByteArray(descriptor));
-    output.writeInt(schema.deletionIdsByFamily().size());
-    schema
-        .deletionIdsByFamily()
-        .forEach(
-            (family, deletionId) -> {
-              writeArray(output, family.copyBytes());
-              output.writeLong(deletionId);
-            });
-    output.writeInt(changeIds.size());
-    changeIds.forEach(output::writeLong);
-    return output.toByteArray();
+    return new StoredSchema(
+            schema.disabled(),
+            descriptor == null
+                ? HConstants.EMPTY_BYTE_ARRAY
+                : TableDescriptorBuilder.toByteArray(descriptor),
+            schema.deletionIdsByFamily().entrySet().stream()
+                .map(
+                    entry ->
+                        new StoredSchema.Deletion(entry.getKey().copyBytes(), entry.getValue()))
+                .toList(),
+            changeIds)
+        .encodeSchema();
   }
 
   static SchemaRecord decodeRecord(TableName name, byte[] encoded) {
-    ByteArrayDataInput input = ByteStreams.newDataInput(encoded);
-    int formatVersion = input.readUnsignedByte();
+    int formatVersion = Byte.toUnsignedInt(encoded[0]);
     Unsupported.rejectIf(
-        formatVersion != FORMAT_VERSION,
+        formatVersion != StoredSchema.FORMAT_VERSION,
         "format_version=" + formatVersion + " of the schema of table=" + name);
-    boolean disabled = input.readBoolean();
-    byte[] descriptor = readArray(input);
-    ImmutableMap.Builder<Bytes, Long> deletionIds = ImmutableMap.builder();
-    for (int count = input.readInt(); count > 0; count--) {
-      deletionIds.put(new Bytes(readArray(input)), input.readLong());
-    }
-    ImmutableList.Builder<Long> changeIds = ImmutableList.builder();
-    for (int count = input.readInt(); count > 0; count--) {
-      changeIds.add(input.readLong());
-    }
+    return parseRecord(
+        name,
+        StoredSchema.decodeSchema(encoded)
+            .orElseThrow(
+                () -> new IllegalStateException("table=" + name + " has a malformed schema")));
+  }
+
+  static SchemaRecord parseRecord(TableName name, StoredSchema stored) {
+    byte[] descriptor = stored.descriptor();
     return new SchemaRecord(
         new Schema(
             name,
             descriptor.length == 0 ? null : Descriptors.parseDescriptor(name, descriptor),
-            disabled,
-            deletionIds.buildOrThrow()),
-        changeIds.build());
-  }
-
-  private static void writeArray(ByteArrayDataOutput output, byte[] array) {
-    output.writeInt(array.length);
-    output.write(array);
-  }
-
-  private static byte[] readArray(ByteArrayDataInput input) {
-    byte[] array = new byte[input.readInt()];
-    input.readFully(array);
-    return array;
+            stored.disabled(),
+            stored.deletions().stream()
+                .collect(
+                    toImmutableMap(
+                        deletion -> new Bytes(deletion.family()),
+                        StoredSchema.Deletion::changeId))),
+        stored.changeIds());
   }
 }

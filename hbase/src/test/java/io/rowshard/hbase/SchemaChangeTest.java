@@ -142,6 +142,18 @@ final class SchemaChangeTest {
   }
 
   @Test
+  void purgeNamesAnUnfinishedDeletionAlsoInARestoredTable() throws IOException {
+    commitDeletion(createTable("pending", FAMILY, OTHER_FAMILY));
+    client.admin().createSnapshot("pending", List.of("pending"));
+    client.admin().restoreSnapshot("pending", "pending", "pending_copy");
+    client.admin().deleteSnapshot("pending");
+
+    client.admin().startPurge("pending_copy");
+    assertThatThrownBy(() -> client.admin().finishPurge("pending_copy", progress -> {}))
+        .hasMessageContaining("HBase families [f]");
+  }
+
+  @Test
   void familyAddedDuringItsDeletionHasOnlyNewCells() throws IOException {
     TableName name = createTable("added_again", FAMILY, OTHER_FAMILY);
     FamilyDeletion delayedDeletion = commitDeletion(name);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.PrunedTableNames;
 import io.rowshard.protocol.proto.PrunedTableNames.RestoredTable;
 import io.rowshard.protocol.proto.TableInfo;
@@ -14,6 +15,9 @@ import java.util.stream.LongStream;
 /** The names of the latest pruned tables, so that a purge can tell them from misspelled names. */
 final class PrunedNameHistory {
   private static final int MAX_NAME_COUNT = 1_000;
+
+  /** No table has the empty name. */
+  private static final long UNKNOWN_ORIGIN_HASH = hashName("");
 
   private final Queue<Long> nameHashes = EvictingQueue.create(MAX_NAME_COUNT);
   private final Queue<RestoredTable> restoredTables = EvictingQueue.create(MAX_NAME_COUNT);
@@ -26,11 +30,13 @@ final class PrunedNameHistory {
 
   void addTable(TableInfo table) {
     nameHashes.add(hashName(table.getName()));
-    if (!table.getOriginName().isEmpty()) {
+    boolean hasUnknownOrigin = TableOrigins.hasUnknownOrigin(table);
+    if (hasUnknownOrigin || !table.getOriginName().isEmpty()) {
       restoredTables.add(
           RestoredTable.newBuilder()
               .setNameHash(hashName(table.getName()))
-              .setOriginNameHash(hashName(table.getOriginName()))
+              .setOriginNameHash(
+                  hasUnknownOrigin ? UNKNOWN_ORIGIN_HASH : hashName(table.getOriginName()))
               .setDropVersion(table.getMapVersion())
               .build());
     }
@@ -40,8 +46,11 @@ final class PrunedNameHistory {
     long nameHash = hashName(name);
     long originNameHash = hashName(originName);
     return restoredTables.stream()
+        .filter(table -> table.getNameHash() == nameHash)
         .filter(
-            table -> table.getNameHash() == nameHash && table.getOriginNameHash() == originNameHash)
+            table ->
+                table.getOriginNameHash() == originNameHash
+                    || table.getOriginNameHash() == UNKNOWN_ORIGIN_HASH)
         .mapToLong(RestoredTable::getDropVersion);
   }
 

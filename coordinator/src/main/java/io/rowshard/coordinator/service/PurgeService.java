@@ -112,7 +112,13 @@ public final class PurgeService {
         table.record.getPurgePrecedesExpiry() && !tables.isExpiryLate(table.getInfo(), timeMillis);
     long markersExpiryMillis = findMarkersExpiryMillis(table);
     boolean haveMarkersExpired = markersExpiryMillis != 0 && markersExpiryMillis <= timeMillis;
-    if (hasExpiryCaughtUp || haveMarkersExpired || PurgePeers.needsRestart(started, current)) {
+    boolean hasDeletionEnded =
+        FamilyDeletions.hasChangedSince(table.getInfo(), table.getInfo().getPurgeVersion())
+            && FamilyDeletions.listPendingFamilies(table.getInfo()).isEmpty();
+    if (hasExpiryCaughtUp
+        || haveMarkersExpired
+        || hasDeletionEnded
+        || PurgePeers.needsRestart(started, current)) {
       boolean followsMarkers = haveMarkersExpired || table.record.getPurgeFollowsMarkers();
       tables.startPurge(name, Long.MAX_VALUE, timeMillis, followsMarkers);
     }
@@ -203,7 +209,11 @@ public final class PurgeService {
         return peer;
       }
       PurgeStatus.Builder status = result.clone().mergeFrom(peer);
-      if (peer.getStandbyIncomplete()) {
+      status.addAllPendingFamilyNames(FamilyDeletions.listPendingFamilies(table.getInfo()));
+      status.setPrecedesFamilyDeletion(
+          status.getPendingFamilyNamesCount() > 0
+              || FamilyDeletions.hasChangedSince(table.getInfo(), version));
+      if (peer.getStandbyIncomplete() || status.getPrecedesFamilyDeletion()) {
         status.setPrecedesExpiry(true);
       } else if (result.getSnapshotNamesCount() == 0
           && result.getUnreachableServersCount() == 0

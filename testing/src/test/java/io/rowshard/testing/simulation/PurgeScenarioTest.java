@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import com.google.protobuf.ByteString;
 import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
@@ -21,6 +22,8 @@ import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.protocol.cluster.StoredSchema;
+import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
@@ -305,6 +308,55 @@ final class PurgeScenarioTest {
     assertThat(finishPurge().removedServers()).isEmpty();
     scenario.cluster.getServers().forEach(each -> each.getMachine().cutPower());
     assertThat(findSecrets()).isEmpty();
+  }
+
+  @Test
+  void purgeIsIncompleteUntilItFollowsTheDeletionOfAFamily() {
+    start(1);
+    replacePendingFamilies(List.of(new StoredSchema.Deletion(new byte[] {'f'}, 1)));
+
+    assertFailure(this::purgeTable, ErrorCode.PURGE_INCOMPLETE, "HBase families [f]");
+    assertFailure(this::finishPurge, ErrorCode.PURGE_INCOMPLETE, "repeat deleteColumnFamily");
+    deleteSecret();
+    replacePendingFamilies(List.of());
+    finishPurge();
+
+    assertThat(findSecrets()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource(SEEDS)
+  void purgeBesideTheDeletionOfAFamilySucceedsOnlyWithoutItsCells(long seed) {
+    start(seed);
+    replacePendingFamilies(List.of(new StoredSchema.Deletion(new byte[] {'f'}, 1)));
+    simulation.await(admin.startPurge(TABLE));
+    var failure = admin.finishPurge(TABLE, progress -> {}).handle((result, cause) -> cause);
+
+    simulation.runFor(Duration.ofMillis(new Random(seed).nextInt(2_000)));
+    deleteSecret();
+    replacePendingFamilies(List.of());
+    if (simulation.await(failure) != null) {
+      assertThat(failure.join()).hasMessageContaining("HBase famil");
+      finishPurge();
+    }
+
+    assertThat(findSecrets()).isEmpty();
+  }
+
+  /** Starts or ends the deletion of the family {@code f}, as the HBase adapter does. */
+  private void replacePendingFamilies(List<StoredSchema.Deletion> deletions) {
+    AdminRequest.ChangeTable.Builder command =
+        AdminRequest.ChangeTable.newBuilder()
+            .setName(TABLE)
+            .setExpectedMapVersion(
+                simulation.await(admin.getClusterStatus()).getTables(0).getMapVersion());
+    command
+        .getReplaceSchemaBuilder()
+        .setSchema(
+            ByteString.copyFrom(
+                new StoredSchema(false, new byte[0], deletions, List.of()).encodeSchema()))
+        .addFencedColumnPrefixes(ByteString.copyFromUtf8("f:"));
+    simulation.await(admin.changeTableConditionally(command.build()));
   }
 
   @Test

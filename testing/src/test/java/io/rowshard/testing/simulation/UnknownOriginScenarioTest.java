@@ -99,6 +99,24 @@ final class UnknownOriginScenarioTest {
   }
 
   @Test
+  void purgeOfTheDroppedTableNamesLaterSnapshotsAlsoAfterItsRecordIsPruned() {
+    simulation.await(admin.dropTable(COPY));
+    createSnapshot("later", TABLE);
+    assertPurgeFails(COPY, "[later]");
+
+    for (int index = 0; index < 20; index++) {
+      simulation.await(admin.dropTable(OTHER));
+      simulation.await(admin.createTable(OTHER, List.of(), TableOptions.DEFAULT));
+    }
+    assertPurgeFails(COPY, "[later]");
+
+    simulation.await(admin.deleteSnapshot("later"));
+    purgeTable(TABLE);
+    createSnapshot("purged", TABLE);
+    purgeTable(COPY);
+  }
+
+  @Test
   void recordedOriginCannotBeChanged() {
     scenario.finalizeUpgrade();
 

@@ -44,9 +44,18 @@ final class PurgeRemainders {
       holders.add(
           "the table's delete markers, which must hide delayed puts until %s,"
               .formatted(Instant.ofEpochMilli(status.getMarkersExpiryMillis())));
-    } else if (status.getPrecedesExpiry() && !status.getStandbyIncomplete()) {
+    } else if (status.getPrecedesExpiry()
+        && !status.getStandbyIncomplete()
+        && !status.getPrecedesFamilyDeletion()) {
       holders.add(
           "the table, whose expiry has not caught up with the clocks since an outage (see 'rowshard confirm-time'),");
+    }
+    if (status.getPendingFamilyNamesCount() > 0) {
+      holders.add(
+          "the HBase families %s, whose deletion is unfinished (repeat deleteColumnFamily unless it is still running),"
+              .formatted(status.getPendingFamilyNamesList()));
+    } else if (status.getPrecedesFamilyDeletion()) {
+      holders.add("an HBase family whose deletion ended after the start of the purge");
     }
     if (holders.length() == 0) {
       return null;
