@@ -10,4 +10,4 @@
 
 **Cost:** An idle task polls every 100 ms. A task stops if a pause or resume falls into the assignment of a rebalance. A rebalance in the first poll after a resume delays the task until its next commit.
 
-**Tests:** `WorkerSimulationTest`.
+**Tests:** `WorkerSimulationTest`, `PartitionControlTest`.
