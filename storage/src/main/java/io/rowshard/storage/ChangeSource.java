@@ -13,6 +13,9 @@ public interface ChangeSource {
   /** Returns a position from the floor on, which precedes every change within the retention. */
   long getEarliestPosition();
 
+  /** Returns whether a change from the cluster time {@code timeMillis} is beyond the retention. */
+  boolean exceedsRetention(long timeMillis);
+
   /** Returns a position that neither a change of the range nor its floor exceeds. */
   long getLastPosition();
 

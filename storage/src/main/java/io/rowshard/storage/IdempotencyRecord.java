@@ -169,7 +169,7 @@ final class IdempotencyRecord {
       MutationView mutation, long cutoffMillis, LostKeys lostKeys) {
     long eventTimeMillis = mutation.getEventTimeMillis();
     if (eventTimeMillis == MutationView.NO_TIMESTAMP) {
-      return lostKeys.eventTimeMillis() > cutoffMillis && lostKeys.isRepairPending().getAsBoolean()
+      return lostKeys.awaitsRepair(cutoffMillis)
           ? new Result.Rejected(
               WriteOutcome.REPAIR_PENDING,
               describeKey(mutation)

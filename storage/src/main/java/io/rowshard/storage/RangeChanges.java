@@ -104,8 +104,17 @@ final class RangeChanges implements ChangeSource {
         .reduce(getFloorPosition(), Math::max);
   }
 
+  @Override
+  public boolean exceedsRetention(long timeMillis) {
+    return isOlderThan(timeMillis, state.clock.getTable().getChangeStream().getRetentionMillis());
+  }
+
   private boolean isOlderThan(ChangeFile file, long ageMillis) {
-    return file.timeMillis() + ageMillis < state.engine.clock().getExpiryTimeMillis();
+    return isOlderThan(file.timeMillis(), ageMillis);
+  }
+
+  private boolean isOlderThan(long timeMillis, long ageMillis) {
+    return timeMillis + ageMillis < state.engine.clock().getExpiryTimeMillis();
   }
 
   @Override

@@ -28,6 +28,7 @@ final class RangeClock {
   /** The cluster time, without its backward steps of up to {@link #MAX_RAISE_MILLIS}. */
   private long clusterMillis;
 
+  private long skewedWriteMillis;
   private long rowCutoffMillis;
 
   /** The part of {@link #rowCutoffMillis} that may have been applied to runs. */
@@ -63,11 +64,15 @@ final class RangeClock {
         Math.max(
             Math.max(clock.getExpiryTimeMillis(), rowCutoffMillis),
             Math.max(info.getExpiredBeforeMillis(), TableExpiry.findSnapshotStartMillis(info)));
-    long readingMillis = Math.max(clock.getTimestampMillis(), minMillis);
+    long timestampMillis = clock.getTimestampMillis();
+    long readingMillis = Math.max(timestampMillis, minMillis);
     if (readingMillis > clusterMillis || clusterMillis - readingMillis > MAX_RAISE_MILLIS) {
       clusterMillis = readingMillis;
     }
     advanceTo(readingMillis);
+    if (nowMillis - timestampMillis > MAX_RAISE_MILLIS) {
+      raiseSkewedWriteMillis(nowMillis);
+    }
     return nowMillis;
   }
 
@@ -77,6 +82,15 @@ final class RangeClock {
             && features.isEnabled(Feature.CELL_TIMESTAMP_RULE)
         ? clusterMillis
         : nowMillis;
+  }
+
+  /** Returns the highest write time that was far ahead of the cluster time, or 0. */
+  long getSkewedWriteMillis() {
+    return skewedWriteMillis;
+  }
+
+  void raiseSkewedWriteMillis(long writeMillis) {
+    skewedWriteMillis = Math.max(skewedWriteMillis, writeMillis);
   }
 
   TableInfo getTable() {

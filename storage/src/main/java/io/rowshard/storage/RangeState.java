@@ -89,6 +89,7 @@ final class RangeState {
     newestFlushedMillis =
         Math.max(range.getManifest().getRemovedWriteMillis(), findNewestRunMillis());
     clock.advanceTo(newestFlushedMillis);
+    clock.raiseSkewedWriteMillis(range.getManifest().getSkewedWriteMillis());
     retainedMarkerMillis = range.getManifest().getRetainedMarkerMillis();
   }
 

@@ -44,8 +44,12 @@ final class LossReports {
           Output.formatTable(
               HEADER, report.getRangesList().stream().map(LossReports::createRow).toList()));
     }
-    if (report.getRangeCount() > report.getRangesCount()) {
-      lines.add("and " + (report.getRangeCount() - report.getRangesCount()) + " more ranges");
+    int listedCount =
+        report.getRangesList().stream()
+            .mapToInt(range -> 1 + range.getAdditionalRangeCount())
+            .sum();
+    if (report.getRangeCount() > listedCount) {
+      lines.add("and " + (report.getRangeCount() - listedCount) + " more ranges");
     }
     output.printResult(
         String.join("\n", lines),

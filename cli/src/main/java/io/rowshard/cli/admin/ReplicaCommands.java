@@ -272,7 +272,7 @@ public final class ReplicaCommands {
       }
       if (report.getReturnedServersCount() > 0) {
         lines.add(
-            "the window is extended, because %s kept running"
+            "the window is extended, because %s may have kept running"
                 .formatted(String.join(", ", report.getReturnedServersList())));
       }
       return String.join("\n", lines);
@@ -284,7 +284,7 @@ public final class ReplicaCommands {
       name = "finish-repair",
       description = {
         "Lets tables accept unknown idempotency keys without an event time again after 'accept-loss'.",
-        "Without a TABLE, it covers all, and releases the files of servers that ran after they were declared as stopped."
+        "Without a TABLE, it covers all, and releases the files of servers that returned after they were declared as stopped."
       })
   public static final class FinishRepairCommand implements Runnable {
     @Parameters(paramLabel = "TABLE", description = "The repaired tables. Default: all.")

@@ -83,8 +83,9 @@ public final class LossHistory {
     budget.countRecord(value.size(), 1);
   }
 
-  /** Halves the list of ranges, and then that of tables, until the report fits in a record. */
-  private static LossReport truncateReport(LossReport report) {
+  /** Only with thousands of tables does a report omit entries, and then names of tables. */
+  private static LossReport truncateReport(LossReport original) {
+    LossReport report = AffectedRanges.coalesceEntries(original.toBuilder()).build();
     while (report.getSerializedSize() > MetadataStore.MAX_VALUE_BYTES) {
       LossReport.Builder shorter = report.toBuilder();
       if (report.getRangesCount() > 0) {

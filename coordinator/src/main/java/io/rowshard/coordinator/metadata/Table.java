@@ -1,5 +1,6 @@
 package io.rowshard.coordinator.metadata;
 
+import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableRecord;
@@ -51,6 +52,15 @@ public final class Table {
     return ranges.stream()
         .mapToInt(range -> range.getLossBound().getLossNumber())
         .reduce(getInfo().getRepairedLossNumber(), Math::max);
+  }
+
+  /** Returns when the table stopped being a standby: 0 if it never was one, or else no earlier. */
+  public long getStandbyEndMillis() {
+    boolean hasUnrecordedEnd =
+        record.getStandbyEndMillis() == 0 && getInfo().getReplication().getGeneration() > 0;
+    return ReplicationRoles.isStandby(getInfo()) || hasUnrecordedEnd
+        ? Long.MAX_VALUE
+        : record.getStandbyEndMillis();
   }
 
   public long getStoredBytes() {

@@ -2,10 +2,10 @@ package io.rowshard.coordinator.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import io.rowshard.coordinator.metadata.AffectedRanges;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
@@ -40,7 +40,6 @@ final class LossAssessment {
   }
 
   private static final int RANGES_PER_STEP = 512;
-  private static final int MAX_LISTED_RANGE_COUNT = 1000;
 
   private final Metadata metadata;
   private final Set<Log> logs;
@@ -79,18 +78,23 @@ final class LossAssessment {
     return affectedRanges.keySet();
   }
 
-  /** Returns the end of the window of {@code range}, as in {@link #buildReport}, or 0 for none. */
-  long getWindowEndMillis(Range range, long nowMillis) {
+  /**
+   * Returns the window of {@code range}, as in {@link #buildReport}. Its end is 0 if it has none.
+   */
+  TimeWindow getWindow(Range range, long nowMillis) {
     AffectedRange affected = requireNonNull(affectedRanges.get(range));
     return affected.hasWindow()
-        ? LossWindows.limitEnd(affected.getWindow(), nowMillis).getEndMillis()
-        : 0;
+        ? LossWindows.limitEnd(affected.getWindow(), nowMillis)
+        : TimeWindow.getDefaultInstance();
+  }
+
+  boolean affectsLog(Range range) {
+    return requireNonNull(affectedRanges.get(range)).getLogAffected();
   }
 
   /** Returns false for an affected range that loses only change files. */
   boolean affectsRows(Range range) {
-    return requireNonNull(affectedRanges.get(range)).getLogAffected()
-        || !rangesWithOnlyChangeFiles.contains(range);
+    return affectsLog(range) || !rangesWithOnlyChangeFiles.contains(range);
   }
 
   /** Includes change files. */
@@ -103,7 +107,17 @@ final class LossAssessment {
    * fingerprint also covers {@code segmentIds}.
    */
   LossReport.Builder buildReport(long nowMillis, LongSet segmentIds) {
-    Collection<AffectedRange> ranges = affectedRanges.values();
+    return createReport(affectedRanges.values(), nowMillis)
+        .setFingerprint(
+            Streams.concat(
+                    runFileIds.longStream(),
+                    segmentIds.longStream(),
+                    logs.stream().mapToLong(log -> log.id))
+                .map(HashCommon::murmurHash3)
+                .sum());
+  }
+
+  static LossReport.Builder createReport(Collection<AffectedRange> ranges, long nowMillis) {
     Comparator<AffectedRange> order =
         Comparator.comparing(AffectedRange::getTableName)
             .thenComparing(
@@ -114,25 +128,18 @@ final class LossAssessment {
             .addAllTableNames(
                 ranges.stream().map(AffectedRange::getTableName).distinct().sorted().toList())
             .setRangeCount(ranges.size())
-            .addAllRanges(ranges.stream().collect(Comparators.least(MAX_LISTED_RANGE_COUNT, order)))
-            .setFingerprint(
-                Streams.concat(
-                        runFileIds.longStream(),
-                        segmentIds.longStream(),
-                        logs.stream().mapToLong(log -> log.id))
-                    .map(HashCommon::murmurHash3)
-                    .sum());
+            .addAllRanges(ranges.stream().sorted(order).toList());
     ranges.stream()
         .filter(AffectedRange::hasWindow)
         .map(AffectedRange::getWindow)
-        .reduce(LossWindows::merge)
+        .reduce(AffectedRanges::mergeWindows)
         .ifPresent(window -> report.setWindow(LossWindows.limitEnd(window, nowMillis)));
     for (AffectedRange.Builder range : report.getRangesBuilderList()) {
       if (range.hasWindow()) {
         range.setWindow(LossWindows.limitEnd(range.getWindow(), nowMillis));
       }
     }
-    return report;
+    return AffectedRanges.coalesceEntries(report);
   }
 
   private void examineRange(Range range) {
@@ -159,14 +166,27 @@ final class LossAssessment {
               .setRunBytes(runs.stream().mapToLong(FileInfo::getLength).sum());
       windowFinder
           .findWindows(record, affectedLogs)
-          .reduce(LossWindows::merge)
+          .reduce(AffectedRanges::mergeWindows)
           .map(
               window ->
-                  logAffected && LogChain.hasCopiedRecords(record)
+                  mayHaveEarlierWrites(record, window, logAffected, !runs.isEmpty())
                       ? window.toBuilder().clearStartMillis().build()
                       : window)
           .ifPresent(affected::setWindow);
       affectedRanges.put(range, affected.build());
     }
+  }
+
+  /** Returns whether the order of the range's groups or runs may differ from that of its writes. */
+  private boolean mayHaveEarlierWrites(
+      RangeRecord range, TimeWindow window, boolean affectsLog, boolean affectsRuns) {
+    // A standby logs and flushes old writes in the order of their keys.
+    long standbyEndMillis =
+        requireNonNull(metadata.getTable(range.getTableId())).getStandbyEndMillis();
+    return (affectsLog
+            && (LogChain.hasCopiedRecords(range) || window.getStartMillis() <= standbyEndMillis))
+        || (affectsRuns
+            && (standbyEndMillis != 0
+                || window.getStartMillis() <= range.getManifest().getSkewedWriteMillis()));
   }
 }

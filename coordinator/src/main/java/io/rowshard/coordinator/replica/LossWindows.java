@@ -98,19 +98,20 @@ final class LossWindows {
     return windows.build();
   }
 
-  /** Returns the shortest window that covers both. */
-  static TimeWindow merge(TimeWindow first, TimeWindow second) {
-    boolean hasEnd = first.getEndMillis() != NO_BOUND && second.getEndMillis() != NO_BOUND;
+  /** Ends a window at {@code nowMillis} at the latest, unless that is 0. */
+  static TimeWindow limitEnd(TimeWindow window, long nowMillis) {
+    if (nowMillis == 0) {
+      return window;
+    }
     return createWindow(
-        Math.min(first.getStartMillis(), second.getStartMillis()),
-        hasEnd ? Math.max(first.getEndMillis(), second.getEndMillis()) : NO_BOUND);
+        window.getStartMillis() > nowMillis ? NO_BOUND : window.getStartMillis(),
+        window.getEndMillis() == NO_BOUND ? nowMillis : Math.min(window.getEndMillis(), nowMillis));
   }
 
-  /** Gives a window without an end the end {@code nowMillis}. */
-  static TimeWindow limitEnd(TimeWindow window, long nowMillis) {
+  static TimeWindow extendEnd(TimeWindow window, long durationMillis) {
     return window.getEndMillis() == NO_BOUND
-        ? createWindow(window.getStartMillis(), nowMillis)
-        : window;
+        ? window
+        : createWindow(window.getStartMillis(), window.getEndMillis() + durationMillis);
   }
 
   private static Stream<SegmentInfo> selectSegments(LogManifest log, Predicate<FileInfo> filter) {

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.rowshard.coordinator.metadata.FileReferences;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.Limits;
@@ -54,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 /** Reports the state of all replicas, and serves the operator's commands about them. */
 public final class ReplicaService {
   private static final int MAX_RETAINED_OPERATION_COUNT = 16;
+  private static final String UNKNOWN_TIME = "the cluster time is not known yet";
 
   private final Metadata metadata;
   private final Supplier<ClusterTime> clusterTime;
@@ -97,8 +100,26 @@ public final class ReplicaService {
     return stoppedServers;
   }
 
+  /**
+   * Gives {@code ranges} of a former standby a loss, because their copy may be incomplete. Returns
+   * what this must wait for, or null.
+   */
+  public @Nullable String recordIncompleteCopy(Table table, List<Range> ranges) {
+    ClusterTime time = clusterTime.get();
+    if (time.getInitialMillis() == 0) {
+      return UNKNOWN_TIME;
+    }
+    recorder.recordIncompleteCopy(table, ranges, time);
+    return null;
+  }
+
+  /** See {@link LossRecorder#numberEarlierLosses}. */
+  public void numberEarlierLosses(Table table) {
+    recorder.numberEarlierLosses(table);
+  }
+
   public void recordHeartbeat(Server server, ReplicaReport report) {
-    stoppedServers.recordContact(server, server.info.getIncarnation());
+    stoppedServers.recordContact(server, /* hasDirectory= */ true);
     auditor.recordDamageVersion(server, report.getDamageVersion());
     blockedRecoveries.recordReports(server, report.getBlockedRecoveriesList());
   }
@@ -343,7 +364,7 @@ public final class ReplicaService {
     if (command.hasFingerprint()) {
       // The bound of the loss needs the time, without which no server opens a range either.
       if (clusterTime.get().getInitialMillis() == 0) {
-        return "the cluster time is not known yet";
+        return UNKNOWN_TIME;
       }
       for (Server server : metadata.getServers()) {
         if (auditor.hasUnconfirmedCorruption(server)) {
@@ -359,7 +380,7 @@ public final class ReplicaService {
   }
 
   private LossOperation.Plan planAcceptance(ReplicaCommand.AcceptLoss command) {
-    long nowMillis = clusterTime.get().getInitialMillis();
+    ClusterTime time = clusterTime.get();
     List<Log> logs =
         blockedRecoveries.listRecoveries().stream()
             .filter(recovery -> recovery.getMissingReplicasCount() == 0)
@@ -371,7 +392,7 @@ public final class ReplicaService {
             metadata,
             logs,
             auditor::isLost,
-            (range, affectedLogs) -> findLostWindows(range, affectedLogs, segmentIds));
+            (range, affectedLogs) -> findLostWindows(range, affectedLogs, segmentIds, time));
     List<Log> undecidedLogs = listUndecidedLogs();
     // Only an empty report waits for such a log, because its ranges may be unable to open until
     // another loss is accepted.
@@ -383,7 +404,7 @@ public final class ReplicaService {
         () -> {
           LossReport report =
               assessment
-                  .buildReport(clusterTime.get().getLatestMillis(), segmentIds)
+                  .buildReport(LossRecorder.getUpperMillis(time), segmentIds)
                   .setUndecidedLogCount(undecidedLogs.size())
                   .build();
           // After a change of coordinator, a retry may find that nothing is left to accept.
@@ -393,7 +414,7 @@ public final class ReplicaService {
                   Code.INVALID_ARGUMENT,
                   "the lost logs and runs are no longer those of the report; review a new one");
             }
-            recorder.acceptLoss(assessment, segmentIds, report, nowMillis);
+            recorder.acceptLoss(assessment, segmentIds, report, time);
           }
           return report;
         });
@@ -454,11 +475,14 @@ public final class ReplicaService {
   }
 
   private Stream<TimeWindow> findLostWindows(
-      RangeRecord range, List<LogChain.Entry> logs, LongSet segmentIds) {
+      RangeRecord range, List<LogChain.Entry> logs, LongSet segmentIds, ClusterTime time) {
     Predicate<FileInfo> isAtRisk = file -> segmentIds.contains(file.getFileId());
+    // Commit marks lag the clocks by a rejected step.
+    long stepMillis = LossRecorder.getUpperMillis(time) - time.getInitialMillis();
     Stream<TimeWindow> logWindows =
         logs.stream()
-            .flatMap(log -> LossWindows.findInLog(getManifest(log), log.flushedLsn(), isAtRisk));
+            .flatMap(log -> LossWindows.findInLog(getManifest(log), log.flushedLsn(), isAtRisk))
+            .map(window -> LossWindows.extendEnd(window, stepMillis));
     TableInfo table = requireNonNull(metadata.getTable(range.getTableId())).getInfo();
     return Stream.concat(LossWindows.findInRuns(table, range, auditor::isLost), logWindows);
   }

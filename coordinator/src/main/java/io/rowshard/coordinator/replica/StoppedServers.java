@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tracks an operator's assertion that the processes of a silent majority are stopped. One that
- * returns disproves it: it may have acknowledged writes until now, and only the files of such
+ * returns casts doubt on it: it may have acknowledged writes until now, and only the files of such
  * servers hold those.
  */
 public final class StoppedServers {
@@ -38,18 +38,21 @@ public final class StoppedServers {
     }
   }
 
-  /** Takes a call from the process {@code incarnation}, before that replaces the registered one. */
-  public void recordContact(Server server, long incarnation) {
+  /**
+   * Takes a call from {@code server}. A process that has restarted cannot tell when its predecessor
+   * stopped, so only one that lacks the server's data directory ends the assertion.
+   */
+  public void recordContact(Server server, boolean hasDirectory) {
     int lossId = server.registration.getStoppedLossId();
     if (lossId == 0 || server.registration.getRetainsFiles()) {
       return;
     }
-    if (incarnation != server.info.getIncarnation()) {
+    if (!hasDirectory) {
       metadata.putRegistration(server, server.registration.toBuilder().clearStoppedLossId());
       return;
     }
     LOG.error(
-        "Server {} was declared as stopped, but has kept running; it keeps its files until 'rowshard finish-repair'",
+        "Server {} was declared as stopped, but may have kept running; it keeps its files until 'rowshard finish-repair'",
         server);
     metadata.putRegistration(server, server.registration.toBuilder().setRetainsFiles(true));
     metadata.getLossHistory().updateReports(lossId, report -> extendReport(report, server));

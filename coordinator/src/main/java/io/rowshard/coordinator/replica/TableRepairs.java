@@ -49,12 +49,14 @@ final class TableRepairs {
 
   void finishRepair(PendingRepairs.Table repair) {
     Table table = metadata.getTable(repair.getTableId());
-    if (table == null || table.getInfo().getDropped()) {
-      return;
+    if (table != null && !table.getInfo().getDropped()) {
+      finishRepair(table, Math.min(repair.getLossNumber(), table.findLastLossNumber()));
     }
-    int lossNumber = Math.min(repair.getLossNumber(), table.findLastLossNumber());
+  }
+
+  void finishRepair(Table table, int lossNumber) {
     if (lossNumber > table.getInfo().getRepairedLossNumber()) {
-      LOG.info("An operator has finished the repair of table '{}'", table.describeName());
+      LOG.info("The repair of table '{}' is finished", table.describeName());
       metadata.putTable(
           table.record.toBuilder()
               .setTable(table.getInfo().toBuilder().setRepairedLossNumber(lossNumber)));

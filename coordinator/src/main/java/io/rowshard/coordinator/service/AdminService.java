@@ -120,7 +120,7 @@ public final class AdminService {
     this.replications =
         new ReplicationCommands(
             new ReplicationContext(
-                loop, network, metadata, committer, clocks, expiryTime, tables, purges));
+                loop, network, metadata, committer, clocks, expiryTime, tables, purges, replicas));
   }
 
   public void handleAdmin(AdminRequest request, Responder<AdminResponse> responder) {
@@ -343,7 +343,7 @@ public final class AdminService {
                     baseVersion,
                     loop.getRandom()));
       }
-      case FINALIZE_UPGRADE -> ClusterUpgrade.finalizeUpgrade(metadata, buildStatus());
+      case FINALIZE_UPGRADE -> ClusterUpgrade.finalizeUpgrade(metadata, replicas, buildStatus());
       case DECLARE_ORIGIN -> tables.declareOrigin(request.getDeclareOrigin(), baseVersion);
       case DROP_TABLE -> tables.dropTable(request.getDropTable().getTableId());
       default -> throw new RpcException(Code.INVALID_ARGUMENT, "the request has no known command");

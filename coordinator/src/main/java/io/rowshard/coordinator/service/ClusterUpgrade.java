@@ -1,6 +1,7 @@
 package io.rowshard.coordinator.service;
 
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.UpgradeBlockers;
 import io.rowshard.protocol.proto.ClusterStatus;
@@ -31,7 +32,8 @@ final class ClusterUpgrade {
   }
 
   /** {@code status} describes the present state of {@code metadata} and of the coordinators. */
-  static void finalizeUpgrade(Metadata metadata, ClusterStatus status) throws RpcException {
+  static void finalizeUpgrade(Metadata metadata, ReplicaService replicas, ClusterStatus status)
+      throws RpcException {
     ClusterVersion previousVersion = metadata.getClusterVersion();
     if (previousVersion == ClusterVersion.LATEST) {
       return;
@@ -41,7 +43,7 @@ final class ClusterUpgrade {
       throw new RpcException(Code.INVALID_ARGUMENT, refusal);
     }
     metadata.raiseClusterVersion();
-    VersionMigrations.applyMigrations(metadata, previousVersion);
+    VersionMigrations.applyMigrations(metadata, replicas, previousVersion);
     LOG.info("Finalizing the upgrade at cluster_version={}", ClusterVersion.LATEST.getNumber());
   }
 }

@@ -149,7 +149,11 @@ public final class MembershipService {
     boolean wasLive = previous != null && previous.info.getLive();
     if (previous != null) {
       previous.isWarm = previous.info.getIncarnation() == request.getServer().getIncarnation();
-      replicas.getStoppedServers().recordContact(previous, request.getServer().getIncarnation());
+      replicas
+          .getStoppedServers()
+          .recordContact(
+              previous,
+              previous.isWarm || request.getDirectoryOwnerIdsList().contains(previous.id));
     }
     boolean storesIpAddress = metadata.getClusterVersion().isEnabled(Feature.SERVER_IP_ADDRESSES);
     Server server =

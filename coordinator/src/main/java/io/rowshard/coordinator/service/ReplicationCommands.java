@@ -3,8 +3,10 @@ package io.rowshard.coordinator.service;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
+import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Table;
@@ -13,8 +15,8 @@ import io.rowshard.protocol.cluster.LossBounds;
 import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.AdminRequest;
-import io.rowshard.protocol.proto.LossBound;
 import io.rowshard.protocol.proto.PurgeStatus;
+import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.Replication.Role;
 import io.rowshard.protocol.proto.ReplicationCommand;
 import io.rowshard.protocol.proto.ReplicationReport;
@@ -25,9 +27,11 @@ import io.rowshard.protocol.stream.Positions;
 import io.rowshard.runtime.Address;
 import java.io.IOException;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -136,12 +140,32 @@ final class ReplicationCommands {
           .filter(bound -> bound.getEventTimeMillis() > cutoffMillis)
           .reduce(LossBounds::mergeBounds)
           .ifPresent(report::setKeyLoss);
+      if (report.hasKeyLoss()) {
+        for (Range range : sortRanges(table)) {
+          long eventTimeMillis = range.getLossBound().getEventTimeMillis();
+          report.addLostEventTimesMillis(eventTimeMillis > cutoffMillis ? eventTimeMillis : 0);
+        }
+      }
     }
     ReplicationLink link = findLink(table);
     if (link != null) {
       link.addToReport(report);
     }
     return report.build();
+  }
+
+  private static List<Range> sortRanges(Table table) {
+    Map<ByteString, Range> rangesByStartKey =
+        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    table.ranges.forEach(range -> rangesByStartKey.put(range.decodeRecord().getStartKey(), range));
+    return List.copyOf(rangesByStartKey.values());
+  }
+
+  /** Release 0.3.0 reports only one bound for all ranges. */
+  private static long getLostEventTimeMillis(ReplicationReport source, int rangeIndex) {
+    return source.getLostEventTimesMillisCount() == 0
+        ? source.getKeyLoss().getEventTimeMillis()
+        : source.getLostEventTimesMillis(rangeIndex);
   }
 
   private @Nullable String findEnforcementWait(Table table) {
@@ -240,10 +264,11 @@ final class ReplicationCommands {
       TableCommands.requireValid(
           isForced || !link.mayHaveActivePredecessor(),
           "the former primary is not known to be fenced, and would take writes if it returned; use --force if it is gone for good");
-      metadata.putTable(
-          table.record.toBuilder().clearStandby().setTable(info.toBuilder().clearReplication()));
     }
-    return () -> findEnforcementWait(table);
+    return () -> {
+      String waitReason = link != null && link.isCurrent() ? link.deleteReplication() : null;
+      return waitReason != null ? waitReason : findEnforcementWait(table);
+    };
   }
 
   /** Reads the source, creates the table, and waits until it is open and the source knows it. */
@@ -345,21 +370,27 @@ final class ReplicationCommands {
               .setOptions(primary.getOptions())
               .setSchema(primary.getSchema())
               .addAllColumnPrefixes(primary.getColumnPrefixesList());
-      for (int index = stride - 1; index < source.getSplitKeysCount(); index += stride) {
-        creation.addSplitKeys(source.getSplitKeys(index));
+      // Like the primary, a promoted table must refuse a replay whose key may be lost.
+      List<Long> lostEventTimesMillis = new ArrayList<>(List.of(getLostEventTimeMillis(source, 0)));
+      for (int index = 1; index <= source.getSplitKeysCount(); index++) {
+        long eventTimeMillis = getLostEventTimeMillis(source, index);
+        long previousMillis = Iterables.getLast(lostEventTimesMillis);
+        if (index % stride == 0 || (eventTimeMillis == 0) != (previousMillis == 0)) {
+          creation.addSplitKeys(source.getSplitKeys(index - 1));
+          lostEventTimesMillis.add(eventTimeMillis);
+        } else {
+          lostEventTimesMillis.set(
+              lostEventTimesMillis.size() - 1, Math.max(previousMillis, eventTimeMillis));
+        }
       }
       Table table = context.tables().createTable(creation.build(), baseVersion);
-      if (source.hasKeyLoss()) {
-        // Like the primary, a promoted table must refuse a replay whose key may be lost.
-        LossBound bound =
-            LossBound.newBuilder()
-                .setEventTimeMillis(source.getKeyLoss().getEventTimeMillis())
-                .build();
-        List.copyOf(table.ranges)
-            .forEach(
-                range ->
-                    metadata.updateRange(
-                        range, range.decodeRecord().toBuilder().setLossBound(bound).build()));
+      List<Range> ranges = sortRanges(table);
+      for (int index = 0; index < ranges.size(); index++) {
+        if (lostEventTimesMillis.get(index) != 0) {
+          RangeRecord.Builder record = ranges.get(index).decodeRecord().toBuilder();
+          record.getLossBoundBuilder().setEventTimeMillis(lostEventTimesMillis.get(index));
+          metadata.updateRange(ranges.get(index), record.build());
+        }
       }
       TableInfo.Builder info = table.getInfo().toBuilder();
       info.getReplicationBuilder()

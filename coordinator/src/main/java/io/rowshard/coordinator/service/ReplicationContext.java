@@ -10,6 +10,7 @@ import io.rowshard.coordinator.clock.ExpiryTime;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.ChangeStream;
 import io.rowshard.protocol.proto.ClusterTime;
@@ -31,7 +32,8 @@ record ReplicationContext(
     ClockMonitor clocks,
     ExpiryTime expiryTime,
     TableCommands tables,
-    PurgeService purges) {
+    PurgeService purges,
+    ReplicaService replicas) {
   private static final int MAX_ADDRESS_COUNT = 8;
 
   /** Returns a cluster time that has passed. The expiry time stays ahead after a correction. */

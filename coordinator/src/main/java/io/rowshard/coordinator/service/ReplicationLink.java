@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.PurgeStatus;
@@ -22,6 +24,7 @@ import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -301,7 +304,7 @@ final class ReplicationLink {
       return;
     }
     Replication replication = info.getReplication();
-    TableRecord.Builder record = table.record.toBuilder().setTable(info);
+    TableRecord.Builder record = createRecord(info);
     if (replication.getGeneration() != getReplication().getGeneration()) {
       record.setStandby(
           StandbyRecord.newBuilder()
@@ -326,6 +329,34 @@ final class ReplicationLink {
       endPosition = 0;
       isProgressFinal = false;
     }
+  }
+
+  private TableRecord.Builder createRecord(TableInfo info) {
+    TableRecord.Builder record = table.record.toBuilder().setTable(info);
+    if (ReplicationRoles.isStandby(table.getInfo())
+        && !ReplicationRoles.isStandby(info)
+        && metadata.getClusterVersion().isEnabled(Feature.LOSS_TIMES)) {
+      record.setStandbyEndMillis(Math.max(1, context.getTimeMillis()));
+    }
+    return record;
+  }
+
+  /** Ends the replication in this cluster and returns null, or returns what that waits for. */
+  @Nullable String deleteReplication() {
+    if (ReplicationRoles.isStandby(table.getInfo())) {
+      if (progress.awaitsOpenRange()) {
+        return "a range of the standby has not reported its progress yet";
+      }
+      List<Range> ranges = progress.listIncompleteRanges();
+      String waitReason =
+          ranges.isEmpty() ? null : context.replicas().recordIncompleteCopy(table, ranges);
+      if (waitReason != null) {
+        return waitReason;
+      }
+    }
+    metadata.putTable(
+        createRecord(table.getInfo().toBuilder().clearReplication().build()).clearStandby());
+    return null;
   }
 
   private void setRole(Role newRole, long switchToken) {
@@ -411,7 +442,7 @@ final class ReplicationLink {
   }
 
   private static String describeCopy(StandbyProgress.Summary summary) {
-    return "%d ranges of the standby are being copied, so they may have counters without their idempotency keys"
+    return "%d ranges of the standby are being copied, so they may have counters without their idempotency keys; if the primary is lost, 'replication delete --force' opens them for a repair"
         .formatted(summary.copyingCount());
   }
 

@@ -14,6 +14,7 @@ import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.Feature;
+import io.rowshard.protocol.cluster.LossBounds;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.cluster.MapHeap;
 import io.rowshard.protocol.cluster.RangeHeap;
@@ -412,10 +413,19 @@ public final class SnapshotService {
       info.setMinWriteVersion(metadata.getMap().getVersion() + 1);
     }
     Table table = tables.addTable(info, token);
+    // The finalization of version 3 has numbered the losses of later snapshots.
+    boolean numbersLosses =
+        metadata.getClusterVersion().isEnabled(Feature.REPAIR_PENDING)
+            && source.getInfo().getSnapshotClusterVersion()
+                < Feature.LOSS_TIMES.getFirstVersion().getNumber();
+    int lossNumber = source.findLastLossNumber() + 1;
     for (Range range : source.ranges) {
       RangeRecord record = range.decodeRecord();
-      metadata.createRange(
-          SnapshotAttempt.copyRange(record, record.getManifest(), table), range.getOwner());
+      RangeRecord.Builder copy = SnapshotAttempt.copyRange(record, record.getManifest(), table);
+      if (numbersLosses && LossBounds.isUnnumbered(record.getLossBound())) {
+        copy.getLossBoundBuilder().setLossNumber(lossNumber);
+      }
+      metadata.createRange(copy, range.getOwner());
     }
     LOG.info("Restored table '{}' as '{}'", source.describeName(), name);
     return table;

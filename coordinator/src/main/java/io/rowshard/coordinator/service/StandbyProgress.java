@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the committed progress of a standby's ranges. It keeps each range's last answer, because
@@ -105,6 +106,28 @@ final class StandbyProgress {
         failure -> askedServers.remove(owner));
   }
 
+  private @Nullable RangeProgress findProgress(Range range) {
+    Answer answer = answers.get(range.id);
+    return answer != null && answer.lossNumber == range.getLossBound().getLossNumber()
+        ? answer.progress
+        : null;
+  }
+
+  boolean awaitsOpenRange() {
+    return table.ranges.stream().anyMatch(range -> range.isOpen() && findProgress(range) == null);
+  }
+
+  /** Returns the ranges that are being copied, or have not answered. */
+  List<Range> listIncompleteRanges() {
+    return table.ranges.stream()
+        .filter(
+            range -> {
+              RangeProgress progress = findProgress(range);
+              return progress == null || progress.getCopying();
+            })
+        .toList();
+  }
+
   Summary summarize() {
     int unknownCount = 0;
     int copyingCount = 0;
@@ -113,11 +136,9 @@ final class StandbyProgress {
     Set<Long> termIds = new HashSet<>();
     String problem = "";
     for (Range range : table.ranges) {
-      Answer answer = answers.get(range.id);
-      boolean isKnown = answer != null && answer.lossNumber == range.getLossBound().getLossNumber();
-      RangeProgress progress =
-          answer != null && isKnown ? answer.progress : RangeProgress.getDefaultInstance();
-      unknownCount += isKnown ? 0 : 1;
+      RangeProgress answer = findProgress(range);
+      RangeProgress progress = answer != null ? answer : RangeProgress.getDefaultInstance();
+      unknownCount += answer != null ? 0 : 1;
       copyingCount += progress.getCopying() ? 1 : 0;
       termIds.add(progress.getTermId());
       position = Math.min(position, progress.getPosition());

@@ -87,7 +87,7 @@ public record ReplicaSummary(
     if (status.getPendingRepairs().getServersCount() > 0) {
       problems.add(
           status.getPendingRepairs().getServersCount()
-              + " servers ran after they were declared as stopped");
+              + " servers may have run after they were declared as stopped");
     }
     return problems;
   }

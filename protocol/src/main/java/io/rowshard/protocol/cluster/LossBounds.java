@@ -7,6 +7,9 @@ import io.rowshard.protocol.proto.TableInfo;
 
 /** Operations on the bound of a range's accepted losses. */
 public final class LossBounds {
+  /** A manifest records only the event times that are further ahead of their write times. */
+  public static final long MAX_UNRECORDED_LEAD_MILLIS = 5_000;
+
   private LossBounds() {}
 
   /** Returns the last assignment whose session marks and outcomes may be lost. */
@@ -23,7 +26,18 @@ public final class LossBounds {
         .setEventTimeMillis(Math.max(first.getEventTimeMillis(), second.getEventTimeMillis()))
         .setLossNumber(Math.max(first.getLossNumber(), second.getLossNumber()))
         .setPosition(Math.max(first.getPosition(), second.getPosition()))
+        .setAcceptanceMillis(Math.max(first.getAcceptanceMillis(), second.getAcceptanceMillis()))
+        .setWindowStartMillis(Math.min(first.getWindowStartMillis(), second.getWindowStartMillis()))
+        .setWindowEndMillis(
+            first.getWindowEndMillis() == 0 || second.getWindowEndMillis() == 0
+                ? 0
+                : Math.max(first.getWindowEndMillis(), second.getWindowEndMillis()))
         .build();
+  }
+
+  /** Returns whether the range may lack keys, although no repair of that loss is tracked. */
+  public static boolean isUnnumbered(LossBound bound) {
+    return bound.getEventTimeMillis() != 0 && bound.getLossNumber() == 0;
   }
 
   /** Returns whether no operator has finished the repair of a loss in a range of {@code table}. */

@@ -12,6 +12,7 @@ import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.ChangePage;
 import io.rowshard.protocol.proto.ChangePage.Status;
 import io.rowshard.protocol.proto.ChangeSpan;
+import io.rowshard.protocol.proto.LossBound;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ReadChangesRequest;
 import io.rowshard.protocol.proto.ReadChangesRequest.Mode;
@@ -354,6 +355,14 @@ public final class ChangeService {
       return createFailure(Status.UNAVAILABLE, range.describeUnavailability());
     }
 
+    /** Every change below the position of a loss is older than its acceptance. */
+    private long findEarliestPosition(Range range, ChangeSource changes) {
+      LossBound loss = range.getLossBound();
+      boolean isLossExpired =
+          loss.getAcceptanceMillis() != 0 && changes.exceedsRetention(loss.getAcceptanceMillis());
+      return Math.max(changes.getEarliestPosition(), isLossExpired ? loss.getPosition() : 0);
+    }
+
     private CompletableFuture<ChangePage.Builder> readSpan(Range range, RangeSpan entry) {
       ChangeSpan span = entry.getSpan();
       ChangeSource changes = requireNonNull(range.getStore().getChanges());
@@ -361,7 +370,9 @@ public final class ChangeService {
       long lossPosition = range.getLossBound().getPosition();
       if (request.getMode() != Mode.READ) {
         long position =
-            request.getMode() == Mode.SEEK_LATEST ? closedPosition : changes.getEarliestPosition();
+            request.getMode() == Mode.SEEK_LATEST
+                ? closedPosition
+                : findEarliestPosition(range, changes);
         // The floor can be ahead of the committed changes, if a flush and a drop followed the
         // sample.
         return completedFuture(

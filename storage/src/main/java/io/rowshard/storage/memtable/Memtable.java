@@ -3,6 +3,7 @@ package io.rowshard.storage.memtable;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.rowshard.protocol.cluster.LossBounds;
 import io.rowshard.protocol.proto.SourceCursor;
 import io.rowshard.storage.entry.ByteBuilder;
 import io.rowshard.storage.entry.Bytes;
@@ -12,6 +13,7 @@ import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.SeekableVersion;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionCursor;
 import io.rowshard.storage.entry.VersionMerger;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -89,6 +91,7 @@ public final class Memtable {
   private @Nullable SourceSpans sourceSpans;
   private long changeFloorPosition;
   private boolean hasHashedKeys;
+  private long futureEventTimeMillis;
   private int referenceCount = 1;
   private long memoryBytes;
   private long heapBytes;
@@ -211,6 +214,10 @@ public final class Memtable {
       shortenChain(id, workspace);
     }
     newestTimestampMillis = Math.max(newestTimestampMillis, Version.getTimestampMillis(version));
+    if (Version.hasFlag(version, Version.HAS_CELL_FLAGS)
+        && EntryKey.Namespace.of(key) != EntryKey.Namespace.ROW) {
+      recordEventTime(version);
+    }
     setMemoryBytes(
         arena.getCapacity()
             + keys.getHeapBytes()
@@ -218,6 +225,20 @@ public final class Memtable {
             + (journal == null ? 0 : journal.getHeapBytes())
             + (long) (Long.BYTES + 2 * Integer.BYTES) * headAddresses.elements().length);
     return id;
+  }
+
+  private void recordEventTime(Slice keyVersion) {
+    VersionCursor cell = new VersionCursor().wrap(keyVersion);
+    if (cell.next()
+        && cell.getTimestampMillis() - Version.getTimestampMillis(keyVersion)
+            > LossBounds.MAX_UNRECORDED_LEAD_MILLIS) {
+      futureEventTimeMillis = Math.max(futureEventTimeMillis, cell.getTimestampMillis());
+    }
+  }
+
+  /** Returns the highest event time that was far ahead of its write time, or 0. */
+  public long getFutureEventTimeMillis() {
+    return futureEventTimeMillis;
   }
 
   private void setHead(int id, Slice version, long previousAddress, Workspace workspace) {

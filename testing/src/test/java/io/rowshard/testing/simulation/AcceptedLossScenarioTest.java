@@ -347,7 +347,7 @@ final class AcceptedLossScenarioTest {
   }
 
   @Test
-  void lossBeforeFinalizationNeedsNoFinishedRepair() {
+  void lossBeforeFinalizationNeedsAFinishedRepairAfterIt() {
     startCluster(ClusterVersion.V1);
     scenario.save(createIncrement(1));
     loseRunBeforeIncrement(10);
@@ -355,6 +355,8 @@ final class AcceptedLossScenarioTest {
 
     scenario.finalizeUpgrade();
 
+    assertRepairPending(createIncrementWithoutEventTime(TABLE, "after"));
+    finishRepair(listPendingRepairs());
     assertThat(scenario.save(createIncrementWithoutEventTime(TABLE, "after")).getLong("count"))
         .isEqualTo(13);
   }

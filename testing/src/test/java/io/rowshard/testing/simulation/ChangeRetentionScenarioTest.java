@@ -171,6 +171,23 @@ class ChangeRetentionScenarioTest {
   }
 
   @Test
+  void earliestReaderMeetsALossOnlyWithinTheRetention() {
+    simulation.await(scenario.getAdmin().disableChangeStream(TABLE));
+    saveAndFlush("in the lost run");
+    simulation.await(scenario.getAdmin().enableChangeStream(TABLE, Duration.ofSeconds(20)));
+    deleteFiles(OpenBugSteps.listRunFileIds(scenario.getRange()));
+    acceptLoss();
+    assertThat(new ScenarioReader(scenario, StartPosition.EARLIEST).awaitFailure().getCode())
+        .isEqualTo(ErrorCode.DATA_LOST);
+
+    simulation.runFor(Duration.ofSeconds(30));
+    scenario.save(createPut("later"));
+
+    assertThat(new ScenarioReader(scenario, StartPosition.EARLIEST).catchUp().listValues())
+        .containsExactly("later");
+  }
+
+  @Test
   void purgeErasesRetainedChangesAfterTheActiveReaderHasThem() {
     scenario.save(new Put(TABLE, KEY).add("value", SecretSearch.createSecret(1)));
     saveAndFlush("overwritten");

@@ -28,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An owner that no coordinator reaches. Durations are virtual. */
 @ForEachSeed
@@ -325,8 +327,9 @@ class LogLeaseScenarioTest {
     assertThat(simulation.await(admin.listLosses())).isEmpty();
   }
 
-  @Test
-  void majorityThatWasNotStoppedKeepsItsFilesAndExtendsTheReports() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void majorityThatWasNotStoppedKeepsItsFilesAndExtendsTheReports(boolean restartsBeforeReturn) {
     List<Node> servers = List.copyOf(scenario.cluster.getServers());
     AsyncAdmin admin = replaceAllServers();
     acceptLossOf(admin, servers);
@@ -334,6 +337,10 @@ class LogLeaseScenarioTest {
     long writeMillis = scenario.observerProcess.getWallClockMillis();
     scenario.save(Scenario.createPut("<late>"));
     LongSupplier replicaCount = watchReplicas(servers, "<late>");
+    if (restartsBeforeReturn) {
+      servers.forEach(Node::kill);
+      servers.forEach(Node::start);
+    }
 
     scenario.network.heal();
     simulation.runFor(GARBAGE_WAIT);
@@ -357,7 +364,7 @@ class LogLeaseScenarioTest {
             });
     assertThat(simulation.await(admin.listAcceptedLosses())).hasSize(1);
     assertThat(StatusReport.create(simulation.await(admin.getClusterStatus())).problems())
-        .contains("6 servers ran after they were declared as stopped");
+        .contains("6 servers may have run after they were declared as stopped");
     simulation.await(admin.startPurge(Scenario.TABLE));
     List<String> progress = new ArrayList<>();
     CompletableFuture<?> purge = admin.finishPurge(Scenario.TABLE, progress::add);
@@ -375,11 +382,11 @@ class LogLeaseScenarioTest {
   }
 
   @Test
-  void stoppedMajorityReturnsWithoutAnExtendedReport() {
+  void majorityWithNewDisksReturnsWithoutAnExtendedReport() {
     List<Node> servers = List.copyOf(scenario.cluster.getServers());
     AsyncAdmin admin = replaceAllServers();
     servers.forEach(Node::kill);
-    LongSupplier replicaCount = watchReplicas(servers, "<marker>");
+    servers.forEach(server -> server.getMachine().getDisk().erase());
     acceptLossOf(admin, servers);
 
     scenario.network.heal();
@@ -390,7 +397,6 @@ class LogLeaseScenarioTest {
     assertThat(simulation.await(admin.listLosses()))
         .hasSize(2)
         .allMatch(report -> report.getReturnedServersCount() == 0);
-    assertThat(replicaCount.getAsLong()).isZero();
   }
 
   private void acceptLossOf(AsyncAdmin admin, List<Node> servers) {
