@@ -13,7 +13,7 @@ a call from the declared incarnation disproves it.
 - **Only the files of closed logs are retained.** Retaining all garbage would fill a majority's disks with new log segments.
 - **Purges wait,** because they would report success while the retained files hold the data.
 - **The extended window ends at the first known cluster time after the return.** A first version read the time at the return, and got none: the vote needs the majority that is just returning.
-- A machine that acknowledges writes and then restarts looks like one that was stopped. That remains a limit.
+- A machine that acknowledges writes and then restarts looks like one that was stopped. That was a limit at first. Now [each return with the data directory counts](../../bugs/operations/restarted-majority-loses-writes-silently.md).
 
 ## A replay without an event time
 
