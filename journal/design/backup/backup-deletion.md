@@ -22,9 +22,23 @@ Pruning the oldest backup claims runs that the table has long since merged away,
 - A backup's claim stays until that backup is deleted. The first version deleted it after the manifest, and then failed against a bucket that permits only list, get and put,
   which is what the manual had asked for.
 - A deletion of a backup that is still running removes its claim. The backup therefore lists its parts once more after it has stored its manifest, and repairs what is missing.
-  If it crashes just then, its own manifest can lack parts, which `verify` reports.
+  If it crashes just then, its own manifest can lack parts, which `list` reports.
 - S3 answers a conditional creation with status 409 during another request for that name, such as its own first attempt. A refused claim is therefore read back before it counts as stored.
 - S3 deletions are not retried, because a late first attempt could follow a new upload. A failure leaves the claim.
+
+## Late requests
+
+The operator's statement was not enough: a command can have exited while its request is still in flight.
+
+| Option | Assessment |
+|---|---|
+| Release a claim only after the 15 minutes of a signature | It needs clocks, blocks backups meanwhile, and assumes that the store checks the time when it executes the request. |
+| Delete with `If-Match` | A new upload of a part has the same ETag. |
+| A generation in each part's name | It changes the manifest and the upload request. |
+| **A tombstone, and a generation in the directory's name** | Chosen. Servers and earlier releases treat `cluster_id` as an opaque directory, so they need no change. The backup copies all its runs once more. |
+
+A manifest's name must stay, so a backup whose name is in a tombstone stores a copy inside a claim, which every release deletes with the backup.
+Releasing a claim is now safe even if its command still runs.
 
 ## Evidence
 

@@ -65,11 +65,15 @@ public final class BackupJob extends TransferJob {
                     .build());
   }
 
-  private CompletableFuture<BackupManifest> storeSnapshot(BackupManifest manifest) {
-    return accessLocation(repository -> publisher.prepareLocation(repository, manifest))
-        .thenCompose(
-            parts ->
-                listUsableServers().thenCompose(servers -> uploadParts(manifest, parts, servers)))
+  private CompletableFuture<BackupManifest> storeSnapshot(BackupManifest snapshot) {
+    return accessLocation(repository -> publisher.prepareLocation(repository, snapshot))
+        .thenCompose(upload -> finishUpload(upload.manifest(), upload.parts()));
+  }
+
+  private CompletableFuture<BackupManifest> finishUpload(
+      BackupManifest manifest, Collection<Part> parts) {
+    return listUsableServers()
+        .thenCompose(servers -> uploadParts(manifest, parts, servers))
         .thenCompose(
             unused -> accessLocation(repository -> publisher.completeBackup(repository, manifest)));
   }

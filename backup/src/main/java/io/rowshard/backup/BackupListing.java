@@ -7,9 +7,12 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param summary null unless the backup is complete
  */
 public record BackupListing(String snapshotName, State state, @Nullable BackupSummary summary) {
-  /** What the location's manifests and claims show. The parts are not read. */
+  /** What the location's manifests, claims and listing of parts show. The parts are not read. */
   public enum State {
     COMPLETE,
-    /** The manifest has a wrong checksum. */
+    /** The manifest has a wrong checksum, or a part is missing or has a wrong length. */
     DAMAGED,
     /** The backup is running or was interrupted. */
     CREATING,
@@ -35,28 +38,62 @@ public record BackupListing(String snapshotName, State state, @Nullable BackupSu
     RunClaims claims = new RunClaims(repository);
     Map<String, RunClaim> deletions = claims.readDeletionClaims();
     addClaims(backups, deletions, State.DELETING);
-    addClaims(backups, claims.readBackupClaims(), State.CREATING);
-    for (String name : repository.listSnapshotNames()) {
-      try {
-        BackupManifest manifest = repository.findManifest(name);
-        if (manifest != null && isBeingDeleted(name, manifest, deletions)) {
-          backups.put(name, new BackupListing(name, State.DELETING, null));
-        } else if (manifest != null) {
-          BackupSummary summary = BackupSummary.summarizeManifest(manifest, 0);
-          backups.put(name, new BackupListing(name, State.COMPLETE, summary));
-        }
-      } catch (RpcException e) {
-        if (e.getCode() != Code.CORRUPT) {
-          throw e;
-        }
-        backups.put(name, new BackupListing(name, State.DAMAGED, null));
+    Map<String, RunClaim> backupClaims = claims.readBackupClaims();
+    addClaims(backups, backupClaims, State.CREATING);
+    Set<String> names = new TreeSet<>(repository.listSnapshotNames());
+    backupClaims.values().stream()
+        .filter(RunClaim::hasManifest)
+        .forEach(claim -> names.add(claim.getSnapshotName()));
+    Map<String, Long> storedBytesByRun = new HashMap<>();
+    // A manifest follows its parts, so this listing has those of every manifest in names.
+    repository.listAllParts(
+        (name, length) -> storedBytesByRun.merge(RunParts.parseRunName(name), length, Long::sum));
+    for (String name : names) {
+      BackupListing backup = inspectManifest(repository, name, deletions, storedBytesByRun);
+      if (backup != null) {
+        backups.put(BackupRepository.shortenName(name), backup);
       }
     }
     return backups.values().stream()
         .sorted(
             Comparator.comparing(
-                backup -> backup.summary == null ? Instant.MAX : backup.summary.snapshotTime()))
+                    (BackupListing backup) ->
+                        backup.summary == null ? Instant.MAX : backup.summary.snapshotTime())
+                .thenComparing(BackupListing::snapshotName))
         .toList();
+  }
+
+  /** Returns null if the manifest has just been deleted. */
+  private static @Nullable BackupListing inspectManifest(
+      BackupRepository repository,
+      String listedName,
+      Map<String, RunClaim> deletions,
+      Map<String, Long> storedBytesByRun)
+      throws IOException {
+    BackupManifest manifest;
+    try {
+      manifest = repository.findManifest(listedName);
+    } catch (RpcException e) {
+      if (e.getCode() != Code.CORRUPT) {
+        throw e;
+      }
+      return new BackupListing(listedName, State.DAMAGED, null);
+    }
+    if (manifest == null) {
+      return null;
+    }
+    String name = manifest.getSnapshotName().isEmpty() ? listedName : manifest.getSnapshotName();
+    if (isBeingDeleted(name, manifest, deletions)) {
+      return new BackupListing(name, State.DELETING, null);
+    }
+    boolean hasAllParts =
+        RunParts.listRuns(manifest, manifest.getRangesList()).stream()
+            .allMatch(
+                run ->
+                    storedBytesByRun.getOrDefault(run.getRunName(), 0L) == run.file().getLength());
+    return hasAllParts
+        ? new BackupListing(name, State.COMPLETE, BackupSummary.summarizeManifest(manifest, 0))
+        : new BackupListing(name, State.DAMAGED, null);
   }
 
   /** The name alone does not decide, because an earlier backup may have had it. */
@@ -70,7 +107,9 @@ public record BackupListing(String snapshotName, State state, @Nullable BackupSu
   private static void addClaims(
       Map<String, BackupListing> backups, Map<String, RunClaim> claims, State state) {
     for (RunClaim claim : claims.values()) {
-      backups.put(claim.getSnapshotName(), new BackupListing(claim.getSnapshotName(), state, null));
+      backups.put(
+          BackupRepository.shortenName(claim.getSnapshotName()),
+          new BackupListing(claim.getSnapshotName(), state, null));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.rowshard.backup;
 
+import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.protocol.proto.BackupManifest;
 import io.rowshard.protocol.proto.RunClaim;
@@ -24,32 +25,62 @@ final class BackupPublisher {
     }
   }
 
+  /** The manifest to store, which names the directory of the parts, and the parts to upload. */
+  record Upload(BackupManifest manifest, Collection<Part> parts) {}
+
+  private static final String GENERATION_SEPARATOR = "_";
+
   private final String snapshotName;
 
   BackupPublisher(String snapshotName) {
     this.snapshotName = snapshotName;
   }
 
-  /** Returns the parts to upload. */
-  Collection<Part> prepareLocation(BackupRepository repository, BackupManifest manifest)
-      throws IOException {
-    checkStoredManifest(repository, manifest);
+  Upload prepareLocation(BackupRepository repository, BackupManifest snapshot) throws IOException {
+    repository.createDirectories(snapshot.getClusterId());
+    checkStoredManifest(repository, snapshot);
+    RunClaims claims = new RunClaims(repository);
+    BackupManifest manifest = chooseGeneration(snapshot, claims.readTombstones());
     repository.createDirectories(manifest.getClusterId());
-    new RunClaims(repository).claimForBackup(snapshotName, RunClaims.listRunNames(manifest));
+    claims.claimForBackup(snapshotName, RunClaims.listRunNames(manifest));
     checkNoDeletion(repository, manifest);
-    return findMissingParts(repository, manifest).values();
+    return new Upload(manifest, findMissingParts(repository, manifest).values());
+  }
+
+  /**
+   * Returns {@code snapshot} with the first directory in which none of its runs has a tombstone.
+   */
+  private static BackupManifest chooseGeneration(
+      BackupManifest snapshot, Collection<RunClaim> tombstones) {
+    BackupManifest manifest = snapshot;
+    for (int generation = 1; hasTombstone(manifest, tombstones); generation++) {
+      String directory = snapshot.getClusterId() + GENERATION_SEPARATOR + generation;
+      manifest = snapshot.toBuilder().setClusterId(directory).build();
+    }
+    return manifest;
+  }
+
+  private static boolean hasTombstone(BackupManifest manifest, Collection<RunClaim> tombstones) {
+    return tombstones.stream().anyMatch(tombstone -> RunClaims.claimsAnyRun(tombstone, manifest));
   }
 
   /** A deletion may remove a claimed run at any later time, even after a new upload. */
   private static void checkNoDeletion(BackupRepository repository, BackupManifest manifest)
       throws IOException {
-    for (RunClaim deletion : new RunClaims(repository).readDeletionClaims().values()) {
+    RunClaims claims = new RunClaims(repository);
+    for (RunClaim deletion : claims.readDeletionClaims().values()) {
       if (RunClaims.claimsAnyRun(deletion, manifest)) {
         throw new RpcException(
             Code.UNAVAILABLE,
             "the deletion of backup '%s' removes files that this backup needs; if it was interrupted, repeat `backup delete` with --other-deletes-are-stopped"
                 .formatted(deletion.getSnapshotName()));
       }
+    }
+    if (hasTombstone(manifest, claims.readTombstones())) {
+      // The next pass chooses another generation.
+      throw new RpcException(
+          Code.UNAVAILABLE,
+          "an interrupted deletion may still remove files that this backup needs");
     }
   }
 
@@ -77,6 +108,12 @@ final class BackupPublisher {
           Code.UNAVAILABLE,
           "another command has just created " + repository.describeManifest(snapshotName));
     }
+    RunClaims claims = new RunClaims(repository);
+    if (claims.readTombstones().stream()
+        .anyMatch(
+            tombstone -> BackupRepository.isSameName(tombstone.getSnapshotName(), snapshotName))) {
+      claims.storeManifestCopy(snapshotName, manifest);
+    }
     // A deletion of this very backup may have released the claim before the manifest existed.
     checkComplete(repository, manifest);
     return manifest;
@@ -88,7 +125,7 @@ final class BackupPublisher {
       throws IOException {
     BackupManifest stored = repository.findManifest(snapshotName);
     if (stored != null
-        && !(stored.getClusterId().equals(manifest.getClusterId())
+        && !(getSourceClusterId(stored).equals(getSourceClusterId(manifest))
             && stored.getTablesList().equals(manifest.getTablesList()))) {
       throw new RpcException(
           Code.ALREADY_EXISTS,
@@ -96,6 +133,10 @@ final class BackupPublisher {
               .formatted(repository.describeManifest(snapshotName), snapshotName));
     }
     return stored != null;
+  }
+
+  private static String getSourceClusterId(BackupManifest manifest) {
+    return Splitter.on(GENERATION_SEPARATOR).splitToList(manifest.getClusterId()).get(0);
   }
 
   private static Map<String, Part> findMissingParts(

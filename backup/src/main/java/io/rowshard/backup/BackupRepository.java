@@ -2,6 +2,7 @@ package io.rowshard.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import com.google.common.net.PercentEscaper;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -35,6 +36,7 @@ public final class BackupRepository implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_MANIFEST_BYTES = 1 << 30;
   private static final String MANIFEST_SUFFIX = ".manifest";
+  private static final int MAX_FILE_NAME_BYTES = 255;
   private static final PercentEscaper NAME_ESCAPER = new PercentEscaper("-_.", false);
   private static final Pattern ESCAPED_NAME = Pattern.compile("([-\\w.]|%[0-9A-F]{2})++");
 
@@ -73,13 +75,17 @@ public final class BackupRepository implements AutoCloseable {
 
   /** Returns false, without effect, if the name is taken. */
   boolean createManifest(String snapshotName, BackupManifest manifest) throws IOException {
-    return createFile(getManifestName(snapshotName), manifest);
+    return createFile(resolveManifestName(snapshotName), addName(snapshotName, manifest));
   }
 
   void writeManifest(String snapshotName, BackupManifest manifest) throws IOException {
-    String name = getManifestName(snapshotName);
-    call.setContent(encodeFile(name, manifest));
+    String name = resolveManifestName(snapshotName);
+    call.setContent(encodeFile(name, addName(snapshotName, manifest)));
     store.writeObject(name);
+  }
+
+  static BackupManifest addName(String snapshotName, BackupManifest manifest) {
+    return manifest.toBuilder().setSnapshotName(snapshotName).build();
   }
 
   /** Returns false, without effect, if the name is taken. */
@@ -106,7 +112,10 @@ public final class BackupRepository implements AutoCloseable {
   }
 
   @Nullable BackupManifest findManifest(String snapshotName) throws IOException {
-    BackupManifest manifest = findFile(getManifestName(snapshotName), BackupManifest.parser());
+    BackupManifest manifest = findFile(resolveManifestName(snapshotName), BackupManifest.parser());
+    if (manifest == null) {
+      manifest = new RunClaims(this).findManifestCopy(snapshotName);
+    }
     if (manifest != null) {
       RunParts.validateLayout(manifest.getClusterId(), manifest.getPartBytes());
     }
@@ -118,7 +127,7 @@ public final class BackupRepository implements AutoCloseable {
     return file == null ? null : parser.parseFrom(verifyFile(name, file));
   }
 
-  /** Returns the names of the snapshots that have a manifest. */
+  /** Returns a name for each manifest, which may be the result of {@link #shortenName}. */
   List<String> listSnapshotNames() throws IOException {
     List<String> snapshotNames = new ArrayList<>();
     for (String name : listManifestDirectory(MANIFEST_SUFFIX)) {
@@ -139,7 +148,7 @@ public final class BackupRepository implements AutoCloseable {
   }
 
   void deleteManifest(String snapshotName) throws IOException {
-    deleteFiles(List.of(getManifestName(snapshotName)));
+    deleteFiles(List.of(resolveManifestName(snapshotName)));
   }
 
   void deleteFiles(List<String> names) throws IOException {
@@ -147,7 +156,31 @@ public final class BackupRepository implements AutoCloseable {
   }
 
   String describeManifest(String snapshotName) {
-    return store.describeObject(getManifestName(snapshotName));
+    return store.describeObject(getManifestName(shortenName(snapshotName)));
+  }
+
+  /**
+   * Returns {@code snapshotName}, or its hash if it does not fit a file name. Both identify the
+   * same backup.
+   */
+  static String shortenName(String snapshotName) {
+    return NAME_ESCAPER.escape(snapshotName).length() + MANIFEST_SUFFIX.length()
+            <= MAX_FILE_NAME_BYTES
+        ? snapshotName
+        : "sha256-" + Hashing.sha256().hashString(snapshotName, UTF_8);
+  }
+
+  static boolean isSameName(String first, String second) {
+    return shortenName(first).equals(shortenName(second));
+  }
+
+  /** Releases before 0.4.0 did not shorten a name, which succeeded in some buckets. */
+  private String resolveManifestName(String snapshotName) throws IOException {
+    String shortName = shortenName(snapshotName);
+    return getManifestName(
+        shortName.equals(snapshotName) || listSnapshotNames().contains(snapshotName)
+            ? snapshotName
+            : shortName);
   }
 
   private static String getManifestName(String snapshotName) {

@@ -100,11 +100,16 @@ public final class ClusterCalls {
             });
   }
 
-  CompletableFuture<SnapshotInfo> fetchSnapshot(String name) {
+  CompletableFuture<List<SnapshotInfo>> listSnapshots() {
     return callCoordinator(AdminRequest.newBuilder().setListSnapshots(Empty.getDefaultInstance()))
+        .thenApply(AdminResponse::getSnapshotsList);
+  }
+
+  CompletableFuture<SnapshotInfo> fetchSnapshot(String name) {
+    return listSnapshots()
         .thenCompose(
-            response ->
-                response.getSnapshotsList().stream()
+            snapshots ->
+                snapshots.stream()
                     .filter(snapshot -> snapshot.getName().equals(name))
                     .findAny()
                     .map(CompletableFuture::completedFuture)

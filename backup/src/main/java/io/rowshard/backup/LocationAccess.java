@@ -1,5 +1,6 @@
 package io.rowshard.backup;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.rowshard.protocol.proto.BackupLocation;
@@ -32,6 +33,8 @@ public final class LocationAccess {
     default void onTimeout(CompletableFuture<?> threadExit) {}
   }
 
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
   private final EventLoop loop;
   private final BackupLocation location;
   private final long timeoutNanos;
@@ -62,6 +65,20 @@ public final class LocationAccess {
   }
 
   /**
+   * Runs a task that only reads. It is repeated while the location is unavailable, until the
+   * timeout has passed since its first failure.
+   */
+  public <T> CompletableFuture<T> runRead(Task<T> task) {
+    return runRead(task, Integer.MAX_VALUE);
+  }
+
+  private <T> CompletableFuture<T> runRead(Task<T> task, int maxAttemptCount) {
+    RepeatedRead<T> read = new RepeatedRead<>(task, maxAttemptCount);
+    read.startAttempt();
+    return read.result;
+  }
+
+  /**
    * {@code file} holds the part's content, followed by {@link BackupRepository#TRAILER_BYTES} of
    * space.
    */
@@ -75,9 +92,39 @@ public final class LocationAccess {
         });
   }
 
-  /** Returns the verified content of a part. */
-  public CompletableFuture<ByteBuffer> readPart(RunParts run, int partIndex) {
-    return runTask(repository -> repository.readPart(run, partIndex));
+  /** Returns the verified content of a part. It is repeated as in {@link #runRead(Task)}. */
+  public CompletableFuture<ByteBuffer> readPart(RunParts run, int partIndex, int maxAttemptCount) {
+    return runRead(repository -> repository.readPart(run, partIndex), maxAttemptCount);
+  }
+
+  private final class RepeatedRead<T> {
+    private final Task<T> task;
+    private final int maxAttemptCount;
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private int failureCount;
+    private long firstFailureNanos;
+
+    RepeatedRead(Task<T> task, int maxAttemptCount) {
+      this.task = task;
+      this.maxAttemptCount = maxAttemptCount;
+    }
+
+    void startAttempt() {
+      loop.observe(runTask(task), result::complete, this::handleFailure);
+    }
+
+    private void handleFailure(IOException failure) {
+      if (++failureCount == 1) {
+        firstFailureNanos = loop.getMonotonicNanos();
+      }
+      if (RpcException.getCode(failure) == Code.UNAVAILABLE
+          && failureCount < maxAttemptCount
+          && loop.getMonotonicNanos() - firstFailureNanos < timeoutNanos) {
+        loop.schedule(RETRY_DELAY_NANOS, this::startAttempt);
+      } else {
+        result.completeExceptionally(failure);
+      }
+    }
   }
 
   private final class TimedCall<T> {

@@ -22,6 +22,7 @@ import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.ServerInfo;
+import io.rowshard.protocol.proto.SnapshotInfo;
 import io.rowshard.protocol.proto.SnapshotPage;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcException;
@@ -39,6 +40,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -53,8 +55,10 @@ public final class RestoreJob extends TransferJob {
   /** Neighboring ranges that share runs since a split, with each of those runs once. */
   private record RangeGroup(List<RangeRecord> ranges, Set<RunParts> runs) {}
 
+  private static final String SNAPSHOT_PREFIX = "restore-";
+
   private final BackupManifest manifest;
-  private final String snapshotName;
+  private String snapshotName;
   private int snapshotId;
   private boolean allowsFutureSnapshot;
   private boolean hasCreatedTables;
@@ -64,7 +68,7 @@ public final class RestoreJob extends TransferJob {
     this.manifest = manifest;
     // A repeated backup of the same snapshot records other owners, epochs and holders.
     byte[] identity = manifest.toBuilder().clearRanges().build().toByteArray();
-    snapshotName = "restore-" + Hashing.farmHashFingerprint64().hashBytes(identity);
+    snapshotName = SNAPSHOT_PREFIX + Hashing.farmHashFingerprint64().hashBytes(identity);
   }
 
   /** Sets whether the snapshot's time may be ahead of the cluster's. */
@@ -102,8 +106,71 @@ public final class RestoreJob extends TransferJob {
 
   @Override
   CompletableFuture<BackupManifest> runPass() {
-    CompletableFuture<Void> tables = hasCreatedTables ? completedFuture(null) : createTables();
+    CompletableFuture<Void> tables =
+        hasCreatedTables
+            ? completedFuture(null)
+            : findEarlierImport().thenCompose(unused -> createTables());
     return tables.thenCompose(unused -> deleteSnapshot()).thenApply(unused -> manifest);
+  }
+
+  /**
+   * Takes the name of the snapshot in which another release has begun this restore. Its hash of the
+   * manifest can differ, because protobuf writes unknown fields last.
+   */
+  private CompletableFuture<Void> findEarlierImport() {
+    return cluster
+        .listSnapshots()
+        .thenCompose(
+            snapshots ->
+                snapshots.stream().anyMatch(snapshot -> snapshot.getName().equals(snapshotName))
+                    ? completedFuture(null)
+                    : CompletableFuture.allOf(
+                        snapshots.stream()
+                            .filter(this::isImportOfSameTables)
+                            .map(this::resumeIfMatching)
+                            .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private boolean isImportOfSameTables(SnapshotInfo snapshot) {
+    return snapshot.getName().startsWith(SNAPSHOT_PREFIX)
+        && !snapshot.getComplete()
+        && !snapshot.getDamaged()
+        && Set.copyOf(snapshot.getTableNamesList()).equals(Set.copyOf(listTableNames(manifest)));
+  }
+
+  private CompletableFuture<Void> resumeIfMatching(SnapshotInfo snapshot) {
+    return cluster
+        .fetchRanges(snapshot)
+        .thenAccept(
+            imported -> {
+              if (removeIds(imported.getTablesList()).equals(removeIds(manifest.getTablesList()))
+                  && describeContents(listRanges(imported.getTablesList()))
+                      .containsAll(describeContents(imported.getRangesList()))) {
+                snapshotName = snapshot.getName();
+              }
+            });
+  }
+
+  private static List<TableInfo> removeIds(List<TableInfo> tables) {
+    return tables.stream()
+        .map(table -> table.toBuilder().clearTableId().clearSnapshotId().clearMapVersion().build())
+        .toList();
+  }
+
+  /**
+   * Returns what an import preserves of each range: its bounds, and its runs without their files.
+   */
+  private static Set<List<Object>> describeContents(List<RangeRecord> ranges) {
+    return ranges.stream()
+        .map(
+            range ->
+                List.<Object>of(
+                    RouteKey.ofStart(range),
+                    range.getEndKey(),
+                    Manifests.listRuns(range.getManifest()).stream()
+                        .map(run -> run.toBuilder().clearFile().build())
+                        .toList()))
+        .collect(Collectors.toSet());
   }
 
   private CompletableFuture<Void> createTables() {
@@ -153,7 +220,17 @@ public final class RestoreJob extends TransferJob {
         group -> group.ranges.stream().map(RouteKey::ofStart).allMatch(importedStarts::contains));
     resetProgress(totalBytes, sumLengths(groups));
     return listUsableServers()
-        .thenCompose(servers -> runTasks(servers, server -> groups, this::importGroup));
+        .thenCompose(
+            servers -> runTasks(shuffleServers(servers), server -> groups, this::importGroup));
+  }
+
+  /**
+   * Otherwise every command would give its last groups to the same servers, which may be cut off.
+   */
+  private List<ServerInfo> shuffleServers(List<ServerInfo> servers) {
+    List<ServerInfo> shuffled = new ArrayList<>(servers);
+    Collections.shuffle(shuffled, new Random(loop.getRandom().nextLong()));
+    return shuffled;
   }
 
   private static long sumLengths(Collection<RangeGroup> groups) {

@@ -1,5 +1,7 @@
 package io.rowshard.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.rowshard.protocol.proto.BackupManifest;
@@ -14,18 +16,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files with which commands exclude each other. A backup claims the runs that it needs, and a
  * deletion those that it will remove. Each stores its claim before it reads the other kind, so at
  * least one sees the other. A claim never expires, because its command may be paused.
  *
+ * <p>A request of a failed deletion can take effect at any later time. Releasing its claim
+ * therefore leaves a tombstone, and no backup uses the names in a tombstone again.
+ *
  * <p>Claims lie beside the manifests. Storing one thus refreshes a network file system's cached
- * listing of all three.
+ * listing of all of them.
  */
 final class RunClaims {
   private static final String BACKUP_SUFFIX = ".claim";
   private static final String DELETION_SUFFIX = ".deleting";
+  private static final String TOMBSTONE_SUFFIX = ".tombstone";
 
   private final BackupRepository repository;
 
@@ -52,9 +59,40 @@ final class RunClaims {
     storeClaim(Hashing.sha256().hashBytes(claim.toByteArray()) + BACKUP_SUFFIX, claim);
   }
 
+  /**
+   * Stores the manifest again, under a name that no deletion has used. The copy is a claim, so that
+   * every release deletes it with its backup.
+   */
+  void storeManifestCopy(String snapshotName, BackupManifest manifest) throws IOException {
+    storeClaim(
+        UUID.randomUUID() + getCopySuffix(snapshotName),
+        createClaim(snapshotName, listRunNames(manifest)).toBuilder()
+            .setManifest(BackupRepository.addName(snapshotName, manifest))
+            .build());
+  }
+
+  @Nullable BackupManifest findManifestCopy(String snapshotName) throws IOException {
+    return readClaims(getCopySuffix(snapshotName)).values().stream()
+        .findFirst()
+        .map(RunClaim::getManifest)
+        .orElse(null);
+  }
+
+  private static String getCopySuffix(String snapshotName) {
+    return "."
+        + Hashing.sha256().hashString(BackupRepository.shortenName(snapshotName), UTF_8)
+        + BACKUP_SUFFIX;
+  }
+
   /** Returns the claim's file name, which no other command has. */
   String claimForDeletion(String snapshotName, Collection<String> runNames) throws IOException {
     return storeClaim(UUID.randomUUID() + DELETION_SUFFIX, createClaim(snapshotName, runNames));
+  }
+
+  /** Replaces the claim of another deletion with a tombstone. */
+  void releaseDeletionClaim(String claimName, RunClaim claim) throws IOException {
+    storeClaim(UUID.randomUUID() + TOMBSTONE_SUFFIX, claim);
+    repository.deleteFiles(List.of(claimName));
   }
 
   private static RunClaim createClaim(String snapshotName, Collection<String> runNames) {
@@ -84,6 +122,11 @@ final class RunClaims {
   /** Returns the claims of running and interrupted deletions, by file name. */
   Map<String, RunClaim> readDeletionClaims() throws IOException {
     return readClaims(DELETION_SUFFIX);
+  }
+
+  /** Call it after {@link #readDeletionClaims}, so that a concurrent release hides no claim. */
+  Collection<RunClaim> readTombstones() throws IOException {
+    return readClaims(TOMBSTONE_SUFFIX).values();
   }
 
   private Map<String, RunClaim> readClaims(String suffix) throws IOException {

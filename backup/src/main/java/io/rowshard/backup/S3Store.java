@@ -32,6 +32,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -132,12 +133,20 @@ final class S3Store implements ObjectStore {
   public void listObjects(String directory, ObjLongConsumer<String> visitor) throws IOException {
     String prefix = bucket.getPrefix();
     try {
-      client
-          .listObjectsV2Paginator(
-              request -> request.bucket(bucket.getName()).prefix(prefix + directory + "/"))
-          .contents()
-          .forEach(
-              object -> visitor.accept(object.key().substring(prefix.length()), object.size()));
+      for (ListObjectsV2Response page :
+          client.listObjectsV2Paginator(
+              request -> request.bucket(bucket.getName()).prefix(prefix + directory + "/"))) {
+        // The SDK takes an empty body for an empty listing, which would hide claims from a
+        // deletion.
+        if (page.isTruncated() == null
+            || (page.isTruncated() && page.nextContinuationToken() == null)) {
+          throw new RpcException(
+              Code.UNAVAILABLE, "the listing of " + describeObject(directory) + " is incomplete");
+        }
+        page.contents()
+            .forEach(
+                object -> visitor.accept(object.key().substring(prefix.length()), object.size()));
+      }
     } catch (SdkException | UncheckedIOException e) {
       throw convertFailure(directory, e);
     }

@@ -72,7 +72,7 @@ public final class VerifyJob {
           verifyParts(run, partIndex + 1);
         };
     loop.observe(
-        access.readPart(run, partIndex),
+        access.readPart(run, partIndex, /* maxAttemptCount= */ Integer.MAX_VALUE),
         content -> onRead.run(),
         failure -> {
           if (RpcException.getCode(failure) == Code.CORRUPT) {

@@ -13,6 +13,8 @@ import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,9 +85,145 @@ final class BackupDeletionTest {
               }
             }
           });
-      assertThat(store.files).as(description).isEmpty();
+      assertThat(store.files.keySet())
+          .as(description)
+          .allMatch(name -> name.endsWith(".tombstone"));
     }
     assertThat(completedCount).isGreaterThan(300);
+  }
+
+  /** The request at which a command crashes arrives later, and the flag may be wrong. */
+  @Test
+  void noLateRequestDamagesAnotherBackupOrIsHiddenByTheListing() throws IOException {
+    int completedCount = 0;
+    for (int seed = 0; seed < 1000; seed++) {
+      Random random = new Random(seed);
+      store = new InterleavedStore();
+      store.delaysRequests = true;
+      createBackup("first");
+      for (int index = 0; index < 4; index++) {
+        boolean areOtherDeletionsStopped = random.nextBoolean();
+        store.addCommand(
+            (repository, call) -> deleteIfPresent(repository, "first", areOtherDeletionsStopped));
+      }
+      for (String name : List.of("third", "third", "first")) {
+        store.addCommand(
+            (repository, call) -> {
+              for (int attempt = 0; attempt < 5 && !tryBackup(repository, call, name); ) {
+                attempt++;
+              }
+            });
+      }
+      String description = "seed " + seed;
+
+      store.runCommands(
+          random,
+          () -> {
+            assertThat(isDamaged("third")).as(description).isFalse();
+            if (isDamaged("first")) {
+              assertThat(listStates().get("first")).as(description).isNotEqualTo(State.COMPLETE);
+            }
+          });
+
+      completedCount += listStates().get("third") == State.COMPLETE ? 1 : 0;
+    }
+    assertThat(completedCount).isGreaterThan(300);
+  }
+
+  @Test
+  void releasedDeletionCannotRemoveThePartsOfALaterBackup() throws IOException {
+    createBackup("first");
+    List<String> partNames = store.files.keySet().stream().filter(RunParts::isPartName).toList();
+    claimForDeletion("first", 1);
+    store.runCommand((repository, call) -> deleteIfPresent(repository, "first", true));
+    createBackup("third");
+
+    partNames.forEach(store.files::remove);
+
+    assertThat(isDamaged("third")).isFalse();
+    createBackup("third");
+    assertThat(listStates()).isEqualTo(Map.of("third", State.COMPLETE));
+  }
+
+  @Test
+  void releasedDeletionCannotRemoveALaterBackupOfTheSameName() throws IOException {
+    createBackup("first");
+    List<String> deletedNames = List.copyOf(store.files.keySet());
+    claimForDeletion("first", 1, 2);
+    store.runCommand((repository, call) -> deleteIfPresent(repository, "first"));
+    createBackup("first");
+
+    deletedNames.forEach(store.files::remove);
+
+    assertThat(listStates()).isEqualTo(Map.of("first", State.COMPLETE));
+    store.runCommand(
+        (repository, call) -> {
+          assertThat(repository.readManifest("first").getRangesList())
+              .isEqualTo(MANIFESTS.get("first").getRangesList());
+          assertThat(BackupDeletion.deleteBackup(repository, "first", false).fileCount())
+              .isEqualTo(4);
+        });
+    assertThat(listStates()).isEmpty();
+  }
+
+  @Test
+  void backupWithoutAPartIsListedAsDamaged() throws IOException {
+    createBackup("first");
+    createBackup("second");
+
+    store.files.remove(RunClaims.listRunNames(createManifest(1)).get(0) + ".1");
+
+    assertThat(listStates()).isEqualTo(Map.of("first", State.DAMAGED, "second", State.COMPLETE));
+  }
+
+  @Test
+  void uploadWithoutAClaimStopsTheDeletionOfABackupWithoutAClaim() throws IOException {
+    createBackup("first");
+    createBackup("second");
+    store.files.keySet().removeIf(name -> name.startsWith("snapshots/"));
+    store.runCommand(
+        (repository, call) ->
+            repository.createFile("snapshots/first.manifest", MANIFESTS.get("first")));
+    Set<String> names = Set.copyOf(store.files.keySet());
+
+    assertThatThrownBy(
+            () -> store.runCommand((repository, call) -> deleteIfPresent(repository, "first")))
+        .hasMessageContaining("release 0.2.0 may be creating one");
+
+    assertThat(store.files.keySet()).isEqualTo(names);
+    store.runCommand((repository, call) -> deleteIfPresent(repository, "first", true));
+    assertThat(store.files).isEmpty();
+  }
+
+  @Test
+  void backupsWithDamagedManifestsCanBeDeletedInTurn() throws IOException {
+    for (String name : MANIFESTS.keySet()) {
+      createBackup(name);
+    }
+    store.files.get("snapshots/first.manifest")[3] ^= 1;
+    store.files.get("snapshots/second.manifest")[3] ^= 1;
+
+    store.runCommand((repository, call) -> deleteIfPresent(repository, "first"));
+    assertThat(store.files.keySet()).filteredOn(RunParts::isPartName).hasSize(8);
+    store.runCommand((repository, call) -> deleteIfPresent(repository, "second"));
+
+    assertThat(listStates()).isEqualTo(Map.of("third", State.COMPLETE));
+    assertThat(store.files.keySet()).filteredOn(RunParts::isPartName).hasSize(6);
+  }
+
+  @Test
+  void longestSnapshotNameIsCreatedListedAndDeleted() throws IOException {
+    String name = "日".repeat(255);
+    createBackup(name);
+    createBackup("second");
+
+    assertThat(listStates()).isEqualTo(Map.of(name, State.COMPLETE, "second", State.COMPLETE));
+    store.runCommand(
+        (repository, call) -> {
+          assertThat(repository.readManifest(name).getSnapshotName()).isEqualTo(name);
+          assertThat(BackupDeletion.deleteBackup(repository, name, false).fileCount()).isEqualTo(2);
+        });
+    assertThat(listStates()).isEqualTo(Map.of("second", State.COMPLETE));
   }
 
   @Test
@@ -206,7 +344,7 @@ final class BackupDeletionTest {
   void interruptedDeletionBlocksOnlyBackupsOfItsRunsUntilItIsReleased() throws IOException {
     createBackup("first");
     createBackup("second");
-    claimForDeletion("first", 1);
+    claimForDeletion("earlier", 1);
 
     store.runCommand(
         (repository, call) -> {
@@ -218,8 +356,13 @@ final class BackupDeletionTest {
           assertThat(listStates())
               .isEqualTo(
                   Map.of(
-                      "first", State.DELETING, "second", State.COMPLETE, "third", State.CREATING));
-          BackupDeletion.deleteBackup(repository, "first", true);
+                      "earlier",
+                      State.DELETING,
+                      "second",
+                      State.COMPLETE,
+                      "third",
+                      State.CREATING));
+          BackupDeletion.deleteBackup(repository, "earlier", false);
           assertThat(tryBackup(repository, call, "third")).isTrue();
         });
 
@@ -244,8 +387,8 @@ final class BackupDeletionTest {
     assertThat(isDamaged("first")).isFalse();
   }
 
-  private void claimForDeletion(String name, long fileId) throws IOException {
-    List<String> runNames = RunClaims.listRunNames(createManifest(fileId));
+  private void claimForDeletion(String name, long... fileIds) throws IOException {
+    List<String> runNames = RunClaims.listRunNames(createManifest(fileIds));
     store.runCommand(
         (repository, call) -> new RunClaims(repository).claimForDeletion(name, runNames));
   }
@@ -260,13 +403,21 @@ final class BackupDeletionTest {
     }
   }
 
-  private Map<String, State> listStates() throws IOException {
+  private Map<String, State> listStates() {
     Map<String, State> states = new TreeMap<>();
-    store.runCommand(
+    inspectLocation(
         (repository, call) ->
             BackupListing.listBackups(repository)
                 .forEach(backup -> states.put(backup.snapshotName(), backup.state())));
     return states;
+  }
+
+  private void inspectLocation(InterleavedStore.Command command) {
+    try {
+      store.runCommand(command);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private boolean hasManifest(String name) {
@@ -274,9 +425,15 @@ final class BackupDeletionTest {
   }
 
   private boolean isDamaged(String name) {
-    return hasManifest(name)
-        && !RunClaims.listRunNames(MANIFESTS.get(name)).stream()
-            .allMatch(run -> store.files.keySet().containsAll(List.of(run + ".0", run + ".1")));
+    List<String> runNames = new ArrayList<>();
+    if (hasManifest(name)) {
+      inspectLocation(
+          (repository, call) ->
+              runNames.addAll(RunClaims.listRunNames(repository.readManifest(name))));
+      assertThat(runNames).hasSameSizeAs(RunClaims.listRunNames(MANIFESTS.get(name)));
+    }
+    return !runNames.stream()
+        .allMatch(run -> store.files.keySet().containsAll(List.of(run + ".0", run + ".1")));
   }
 
   private void createBackup(String name) throws IOException {
@@ -287,11 +444,14 @@ final class BackupDeletionTest {
       throws IOException {
     BackupPublisher publisher = new BackupPublisher(name);
     try {
-      for (BackupPublisher.Part part : publisher.prepareLocation(repository, MANIFESTS.get(name))) {
+      BackupPublisher.Upload upload =
+          publisher.prepareLocation(
+              repository, MANIFESTS.getOrDefault(name, MANIFESTS.get("first")));
+      for (BackupPublisher.Part part : upload.parts()) {
         call.setContent(new byte[part.getLength() + BackupRepository.TRAILER_BYTES]);
         repository.writePart(part.run(), part.index());
       }
-      publisher.completeBackup(repository, MANIFESTS.get(name));
+      publisher.completeBackup(repository, upload.manifest());
       return true;
     } catch (RpcException e) {
       assertThat(e.getCode()).isEqualTo(RpcException.Code.UNAVAILABLE);
@@ -300,8 +460,14 @@ final class BackupDeletionTest {
   }
 
   private static void deleteIfPresent(BackupRepository repository, String name) throws IOException {
+    deleteIfPresent(repository, name, false);
+  }
+
+  private static void deleteIfPresent(
+      BackupRepository repository, String name, boolean areOtherDeletionsStopped)
+      throws IOException {
     try {
-      BackupDeletion.deleteBackup(repository, name, false);
+      BackupDeletion.deleteBackup(repository, name, areOtherDeletionsStopped);
     } catch (RpcException e) {
       if (e.getCode() != RpcException.Code.NOT_FOUND) {
         throw e;

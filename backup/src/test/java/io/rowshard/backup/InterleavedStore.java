@@ -21,6 +21,10 @@ final class InterleavedStore {
   /** Makes creations fail without effect, as S3's status 409 does during a concurrent request. */
   boolean hasCreationConflicts;
 
+  /** Makes the request at which a command is killed take effect at a later step. */
+  boolean delaysRequests;
+
+  private final List<Runnable> delayedRequests = new ArrayList<>();
   private final List<CommandThread> threads = new ArrayList<>();
   private final Semaphore stepEnded = new Semaphore(0);
 
@@ -50,6 +54,10 @@ final class InterleavedStore {
           invariant.run();
         }
         threads.removeIf(each -> each.hasEnded);
+        while (!delayedRequests.isEmpty() && (threads.isEmpty() || random.nextInt(30) == 0)) {
+          delayedRequests.remove(random.nextInt(delayedRequests.size())).run();
+          invariant.run();
+        }
       }
     } finally {
       for (CommandThread thread : threads) {
@@ -118,19 +126,35 @@ final class InterleavedStore {
 
     @Override
     public void writeObject(String name) throws IOException {
-      beforeStep.run();
-      files.put(name, call.getContent());
+      byte[] content = call.getContent();
+      awaitRequest(() -> files.put(name, content));
+      files.put(name, content);
     }
 
     @Override
     public boolean createObject(String name) throws IOException {
-      beforeStep.run();
-      return !hasCreationConflicts && files.putIfAbsent(name, call.getContent()) == null;
+      byte[] content = call.getContent();
+      awaitRequest(() -> files.putIfAbsent(name, content));
+      return !hasCreationConflicts && files.putIfAbsent(name, content) == null;
+    }
+
+    private void awaitRequest(Runnable delayedEffect) {
+      try {
+        beforeStep.run();
+      } catch (CancellationException e) {
+        if (delaysRequests) {
+          delayedRequests.add(delayedEffect);
+        }
+        throw e;
+      }
     }
 
     @Override
-    public byte[] readObject(String name, int maxBytes) {
+    public byte[] readObject(String name, int maxBytes) throws IOException {
       beforeStep.run();
+      if (name.length() - name.lastIndexOf('/') - 1 > 255) {
+        throw new IOException("File name too long");
+      }
       return files.get(name);
     }
 
@@ -150,7 +174,7 @@ final class InterleavedStore {
     @Override
     public void deleteObjects(List<String> names) {
       for (String name : names) {
-        beforeStep.run();
+        awaitRequest(() -> names.forEach(files::remove));
         files.remove(name);
       }
     }

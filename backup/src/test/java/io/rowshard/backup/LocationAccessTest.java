@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.runtime.NettyRuntime;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -67,7 +69,49 @@ final class LocationAccessTest {
     }
   }
 
+  @Test
+  void truncatedDownloadIsRepeated() throws Exception {
+    try (ServerSocket listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      LocationAccess access = createAccess(listener);
+      CompletableFuture<?> download = runtime.call(() -> access.readPart(RUN, 0, 2));
+
+      answerRequest(listener, "Content-Length: 9\r\n\r\nabc");
+      answerRequest(listener, "Content-Length: 3\r\n\r\nabc");
+
+      assertThatThrownBy(download::join).hasMessageContaining("does not have the expected length");
+    }
+  }
+
+  @Test
+  void listingWithoutABodyIsNotEmpty() throws Exception {
+    try (ServerSocket listener = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      LocationAccess access = createAccess(listener);
+      CompletableFuture<?> listing =
+          runtime.call(() -> access.runTask(BackupRepository::listSnapshotNames));
+
+      answerRequest(listener, "Content-Length: 0\r\n\r\n");
+
+      assertThatThrownBy(listing::join).hasMessageContaining("is incomplete");
+    }
+  }
+
+  private static void answerRequest(ServerSocket listener, String response) throws IOException {
+    listener.setSoTimeout(30_000);
+    try (Socket socket = listener.accept()) {
+      BufferedReader request =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
+      while (!request.readLine().isEmpty()) {}
+      socket.getOutputStream().write(("HTTP/1.1 200 OK\r\n" + response).getBytes(US_ASCII));
+    }
+  }
+
   private CompletableFuture<?> startUpload(ServerSocket listener) throws IOException {
+    LocationAccess access = createAccess(listener);
+    return runtime.call(
+        () -> access.writePart(RUN, 0, new byte[FILE_BYTES + BackupRepository.TRAILER_BYTES]));
+  }
+
+  private LocationAccess createAccess(ServerSocket listener) {
     BackupLocation location =
         BackupLocation.newBuilder()
             .setBucket(
@@ -78,18 +122,15 @@ final class LocationAccessTest {
                     .setAccessKeyId("key")
                     .setSecretAccessKey("secret"))
             .build();
-    LocationAccess access =
-        new LocationAccess(
-            runtime.getEventLoop(),
-            location,
-            SECONDS.toNanos(5),
-            new LocationAccess.Listener() {
-              @Override
-              public void onTimeout(CompletableFuture<?> exit) {
-                var unused = exit.thenAccept(threadExit::complete);
-              }
-            });
-    return runtime.call(
-        () -> access.writePart(RUN, 0, new byte[FILE_BYTES + BackupRepository.TRAILER_BYTES]));
+    return new LocationAccess(
+        runtime.getEventLoop(),
+        location,
+        SECONDS.toNanos(5),
+        new LocationAccess.Listener() {
+          @Override
+          public void onTimeout(CompletableFuture<?> exit) {
+            var unused = exit.thenAccept(threadExit::complete);
+          }
+        });
   }
 }

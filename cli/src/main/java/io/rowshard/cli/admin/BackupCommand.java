@@ -167,7 +167,7 @@ public final class BackupCommand {
     List<List<Object>> rows = new ArrayList<>();
     List<Object> json = new ArrayList<>();
     for (BackupListing backup :
-        runTask(
+        runRead(
             locationOptions.parseLocation(location),
             timeoutOption.getTimeout(DEFAULT_TIMEOUT),
             BackupListing::listBackups)) {
@@ -201,7 +201,7 @@ public final class BackupCommand {
       @Option(
               names = "--other-deletes-are-stopped",
               description =
-                  "Confirms that no other `backup delete` is running at LOCATION, and releases the files that interrupted ones have claimed.")
+                  "Confirms that no other `backup delete`, and no `backup create` of release 0.2.0, is running at LOCATION, and releases the files that interrupted ones have claimed.")
           boolean areOtherDeletionsStopped,
       @Mixin TimeoutOption timeoutOption,
       @Mixin Output output)
@@ -230,19 +230,24 @@ public final class BackupCommand {
       output
           .getErrorWriter()
           .println(
-              "warning: another `backup delete` is running or was interrupted; once none runs, repeat the interrupted one with --other-deletes-are-stopped");
+              "warning: another `backup delete` is running or was interrupted; repeat the interrupted one, or pass --other-deletes-are-stopped to the next");
     }
   }
 
   private static BackupManifest readManifest(BackupArguments backup, Duration timeout)
       throws IOException {
-    return runTask(
+    return runRead(
         backup.parseLocation(), timeout, repository -> repository.readManifest(backup.snapshot));
   }
 
   private static <T> T runTask(
       BackupLocation location, Duration timeout, LocationAccess.Task<T> task) throws IOException {
     return runJob(runtime -> createAccess(runtime, location, timeout).runTask(task));
+  }
+
+  private static <T> T runRead(
+      BackupLocation location, Duration timeout, LocationAccess.Task<T> task) throws IOException {
+    return runJob(runtime -> createAccess(runtime, location, timeout).runRead(task));
   }
 
   private static LocationAccess createAccess(

@@ -30,6 +30,9 @@ import java.util.function.Consumer;
 final class RunDownload {
   private static final long LEASE_NANOS = SECONDS.toNanos(20);
 
+  /** A failure discards all runs of the download, but lets the job try another server. */
+  private static final int MAX_READ_ATTEMPT_COUNT = 8;
+
   private final EventLoop loop;
   private final RunFiles files;
   private final LocationAccess access;
@@ -98,7 +101,9 @@ final class RunDownload {
     RunFiles.Writer writer =
         files.createWriter(Replicas.isCoded(run.file()) ? WriteClass.CODED : WriteClass.MERGE);
     writers.add(writer);
-    observeStep(access.readPart(run, 0), content -> writePart(run, writer, 0, content));
+    observeStep(
+        access.readPart(run, 0, MAX_READ_ATTEMPT_COUNT),
+        content -> writePart(run, writer, 0, content));
   }
 
   private void writePart(RunParts run, RunFiles.Writer writer, int partIndex, ByteBuffer content) {
@@ -111,7 +116,8 @@ final class RunDownload {
             copyNextRun();
           });
     } else {
-      CompletableFuture<ByteBuffer> nextPart = access.readPart(run, partIndex + 1);
+      CompletableFuture<ByteBuffer> nextPart =
+          access.readPart(run, partIndex + 1, MAX_READ_ATTEMPT_COUNT);
       observeWrite(
           writer.append(Unpooled.wrappedBuffer(content)),
           unused -> observeStep(nextPart, next -> writePart(run, writer, partIndex + 1, next)));

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.UnknownFieldSet;
 import com.sun.security.auth.module.UnixSystem;
 import io.rowshard.backup.BackupJob;
 import io.rowshard.backup.BackupRepository;
@@ -49,6 +50,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -219,6 +221,49 @@ class BackupScenarioTest {
     BackupSummary restore = awaitJob(createRestoreJob("first", ""));
     assertThat(restore.copiedBytes()).isPositive().isLessThan(restore.totalBytes());
     verifyTable(TABLE);
+  }
+
+  /** An unknown field changes the serialized manifest, as another release's field order does. */
+  @Test
+  void restoreThatAnotherReleaseBeganResumes() throws IOException {
+    createSource(3, ROW_COUNT);
+    awaitJob(createBackupJob("first"));
+    startCluster(3);
+    BackupManifest manifest =
+        openRepository().readManifest("first").toBuilder()
+            .setUnknownFields(
+                UnknownFieldSet.newBuilder()
+                    .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                    .build())
+            .build();
+    interruptJob(cluster -> new RestoreJob(cluster, getLocation(), manifest), "restore");
+
+    BackupSummary restore = awaitJob(createRestoreJob("first", ""));
+
+    assertThat(restore.copiedBytes()).isPositive().isLessThan(restore.totalBytes());
+    assertThat(scenario.simulation.await(scenario.getAdmin().listSnapshots())).isEmpty();
+    verifyTable(TABLE);
+  }
+
+  @Test
+  void repeatedRestoresOfOneRangeUseDifferentServers() throws IOException {
+    createSource(6, 1);
+    awaitJob(createBackupJob("first"));
+    Set<Object> servers = new HashSet<>();
+    scenario.network.setFrameFilter(
+        (source, target, frame) -> {
+          if (source == scenario.observerProcess.getMachine()
+              && Scenario.getMethodId(frame) == Methods.DOWNLOAD_RUNS.id()) {
+            servers.add(target);
+          }
+          return Verdict.DELIVER;
+        });
+
+    for (int index = 0; index < 12; index++) {
+      awaitJob(createRestoreJob("first", "-" + index));
+    }
+
+    assertThat(servers).hasSizeGreaterThan(1);
   }
 
   @Test
