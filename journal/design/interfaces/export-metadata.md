@@ -50,7 +50,13 @@ An export that ended between records imported with exit code 0, and one that end
 | Holding back one record of a pipe | Not needed. A cut JSON line is invalid, and a cut CSV record lacks its line break while an export is open. |
 | A record without a row in every empty export | Built only for a CSV header with cell columns. An empty JSON Lines file must import anyway, because other programs write those. |
 
-`TruncatedExportTest` cuts exports at every character. Only an empty JSON Lines file passes.
+The marks alone missed a lost middle, so the last record now has a count after all, and an empty JSON Lines file is refused.
+
+- The property is named `lines`, which released importers ignore. They would reject the records with any new name.
+- With only a count, a gap across two concatenated exports can balance the marks, so both marks have an ID. It hashes the first record, because a random one would make equal tables export differently.
+- An ID in every record would be exact, but would lengthen each line. Instead, surplus records with a timestamp are refused too.
+
+`TruncatedExportTest` cuts exports at every character, and removes lines from 40,000 concatenations. That found five gaps in the first version with counts, all at a cut or missing first record.
 
 ## Rows in parts
 

@@ -366,10 +366,10 @@ final class ClientCommandsTest {
     runSuccessfully("put", table, "r", "a=", "b=x;=1+1;y", "c=3", "--timestamp=5");
 
     assertThat(runSuccessfully("export", table, "-", "--format=csv", "--columns=c"))
-        .isEqualTo("key,c,_rowshard\r\nr,3,first=true&timestamp=5&last=true\r\n");
+        .matches("key,c,_rowshard\r\nr,3,first=true&timestamp=5&lines=\\w{8}\\.1&last=true\r\n");
     assertThat(runSuccessfully("export", table, "-", "--format=csv", "--columns=b,a"))
-        .isEqualTo(
-            "key,b,a,_rowshard\r\nr,x;'=1+1;y,,first=true&empty=a&escaping=all&timestamp=5&last=true\r\n");
+        .matches(
+            "key,b,a,_rowshard\r\nr,x;'=1\\+1;y,,first=true&empty=a&escaping=all&timestamp=5&lines=\\w{8}\\.1&last=true\r\n");
   }
 
   @Test
@@ -399,6 +399,7 @@ final class ClientCommandsTest {
     runSuccessfully("import", table, input);
     runSuccessfully("export", table, output, "--value-encoding=hex");
 
+    Files.writeString(output, Files.readString(output).replaceFirst("&lines=\\w{8}\\.1", ""));
     assertThat(Files.mismatch(input, output)).isEqualTo(-1);
   }
 
@@ -454,7 +455,7 @@ final class ClientCommandsTest {
       delimiter = '|',
       value = {
         "csv|2|k2,12500000,",
-        "csv|1|k2,12500000",
+        "csv|1|k2,12500000,",
         "csv|1|k2,12500000,escaping=all",
         "jsonl|0|{\"key\":\"k2\",\"cents\":12500000}"
       })
@@ -484,7 +485,7 @@ final class ClientCommandsTest {
 
   @Test
   void rejectsFileKeepsTheCountersOfItsInput() throws IOException {
-    Path file = writeFile("edited.csv", "key,n,_rowshard\nk1,7,counter=n\nk2,1.5\n");
+    Path file = writeFile("edited.csv", "key,n,_rowshard\nk1,7,counter=n\nk2,1.5,\n");
     assertFailure(run("import", table, file), 4, "'1.5' of counter 'n'");
     String rejects = Files.readString(Path.of(file + ".rejected.csv"));
 
@@ -557,7 +558,7 @@ final class ClientCommandsTest {
 
     runSuccessfully("export", table, link, "--overwrite");
 
-    assertThat(file).isEmptyFile();
+    assertThat(file).hasContent("{\"_rowshard\":\"first=true&last=true\"}");
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
   }

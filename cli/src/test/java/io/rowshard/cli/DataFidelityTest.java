@@ -255,8 +255,11 @@ final class DataFidelityTest {
 
     expectExitCode(0, "import", table, Files.writeString(directory.resolve("wide.jsonl"), record));
 
-    assertThat(expectExitCode(0, "export", table, "-", "--format=jsonl").output())
-        .isEqualTo(record.replace("timestamp=10", "first=true&timestamp=10&last=true"));
+    assertThat(
+            expectExitCode(0, "export", table, "-", "--format=jsonl")
+                .output()
+                .replaceFirst("lines=\\w{8}", "lines=ID"))
+        .isEqualTo(record.replace("timestamp=10", "first=true&timestamp=10&lines=ID.1&last=true"));
   }
 
   @ParameterizedTest

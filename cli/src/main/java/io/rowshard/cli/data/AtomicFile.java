@@ -2,6 +2,7 @@ package io.rowshard.cli.data;
 
 import static io.rowshard.runtime.DurableFiles.syncPath;
 
+import com.google.common.io.MoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;
@@ -51,6 +52,26 @@ final class AtomicFile implements Closeable {
 
   /** Publishes the file. Without {@code overwrite}, fails if the name has been taken meanwhile. */
   void commit(boolean overwrite) throws IOException {
+    publishFile(file, overwrite);
+  }
+
+  /** Publishes the file, with a number before its extension if its name is taken. */
+  Path commitUnderUnusedName() throws IOException {
+    Path target = file;
+    for (int number = 2; partialFile != null && !target.toFile().createNewFile(); number++) {
+      target =
+          file.resolveSibling(
+              "%s.%d.%s"
+                  .formatted(
+                      MoreFiles.getNameWithoutExtension(file),
+                      number,
+                      MoreFiles.getFileExtension(file)));
+    }
+    publishFile(target, /* overwrite= */ true);
+    return target;
+  }
+
+  private void publishFile(Path target, boolean overwrite) throws IOException {
     writer.close();
     if (partialFile == null) {
       return;
@@ -58,9 +79,9 @@ final class AtomicFile implements Closeable {
     // Without the sync, a power loss could replace the previous file with an empty one.
     syncPath(partialFile);
     if (overwrite) {
-      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
     } else {
-      Files.move(partialFile, file);
+      Files.move(partialFile, target);
     }
     syncPath(file.resolveSibling(".")); // Makes the rename durable.
   }

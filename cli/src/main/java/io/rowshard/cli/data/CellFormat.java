@@ -1,7 +1,9 @@
 package io.rowshard.cli.data;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
@@ -57,6 +59,18 @@ final class CellFormat {
                     .anyMatch(
                         counter ->
                             Arrays.equals(columnEncoding.parse("--counter", counter), name))));
+  }
+
+  /** Refuses {@code --counter a,b} for {@code columns} that have {@code a} but not that name. */
+  void checkCounterLists(Set<String> columns) {
+    for (String counter : counters) {
+      if (counter.contains(",") && !columns.contains(counter)) {
+        checkArgument(
+            Splitter.on(',').trimResults().splitToStream(counter).noneMatch(columns::contains),
+            "--counter='%s' names one column; repeat the flag for each counter",
+            counter);
+      }
+    }
   }
 
   byte[] parseValue(String column, String text) {

@@ -20,7 +20,7 @@ final class ConditionOptions {
       names = "--if",
       paramLabel = "COLUMN=VALUE",
       description =
-          "Writes only if the cell exists and has this value. Also !=, <, <=, > and >=, which compare unsigned bytes.")
+          "Writes only if the cell exists and has this value. Also !=, <, <=, > and >=, which compare unsigned bytes and are refused for a counter.")
   private @Nullable String comparison;
 
   @Option(
@@ -37,7 +37,7 @@ final class ConditionOptions {
 
   /** Returns null if no option is set. {@code valueParser} takes a column and its value. */
   @Nullable Condition parseCondition(
-      ByteEncoding columnEncoding,
+      CellFormat cells,
       Function<String, byte[]> columnParser,
       BiFunction<String, String, byte[]> valueParser) {
     checkArgument(
@@ -52,7 +52,7 @@ final class ConditionOptions {
     if (comparison == null) {
       return null;
     }
-    MatchResult operator = columnEncoding.findSeparator(comparison, OPERATOR);
+    MatchResult operator = cells.columnEncoding.findSeparator(comparison, OPERATOR);
     checkArgument(
         operator != null,
         "--if='%s' must have the form COLUMN=VALUE, or use one of !=, <, <=, > and >=",
@@ -60,6 +60,11 @@ final class ConditionOptions {
     String columnText = comparison.substring(0, operator.start());
     byte[] column = columnParser.apply(columnText);
     byte[] value = valueParser.apply(columnText, comparison.substring(operator.end()));
+    checkArgument(
+        !cells.isCounter(column) || operator.group().equals("=") || operator.group().equals("!="),
+        "--if='%s' would compare the bytes of a counter, which does not order negative numbers; read the counter, and pass --if='%s=VALUE'",
+        comparison,
+        columnText);
     return switch (operator.group()) {
       case "!=" -> Condition.isNotEqual(column, value);
       case "<" -> Condition.isLess(column, value);

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> fields, int keyIndex) {
   private static final int SEARCH_LINE_COUNT = 20;
+  private static final Pattern UNDERLINE = Pattern.compile("[-:+ ]*+");
 
   /** Inside a file, a byte order mark also keeps the parser from removing the quotes after it. */
   private static final CharMatcher NAME_PADDING =
@@ -73,7 +75,23 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
     CsvHeader header =
         Collections.min(candidates, Comparator.comparingInt(CsvHeader::getLineNumber));
     header.checkTitles(options.keyColumn);
+    for (CsvHeader other : candidates) {
+      header.checkIsNotTitleOf(other);
+    }
     return header;
+  }
+
+  /** Stops if the line of {@code other}, which has another delimiter, cannot be a record. */
+  private void checkIsNotTitleOf(CsvHeader other) throws IOException {
+    int delimiterCount = CharMatcher.is(getDelimiter()).countIn(String.join("", other.fields));
+    if (other.getLineNumber() > getLineNumber()
+        && delimiterCount + 1 < fields.size()
+        && !hasMetadata(fields)) {
+      throw new IOException(
+          "line %d is a header with the delimiter '%c', and line %d with '%c'; choose one with --delimiter"
+              .formatted(
+                  getLineNumber(), getDelimiter(), other.getLineNumber(), other.getDelimiter()));
+    }
   }
 
   /** If the real header lacks the key column, a record with that name as a value can be found. */
@@ -120,6 +138,12 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
 
   private static String trimName(String value) {
     return NAME_PADDING.trimFrom(value);
+  }
+
+  /** Returns whether {@code fields} are the dashes that Markdown or sqlcmd put below a header. */
+  static boolean isUnderline(List<String> fields) {
+    return fields.stream().allMatch(UNDERLINE.asMatchPredicate())
+        && fields.stream().anyMatch(field -> field.contains("--"));
   }
 
   static boolean hasMetadata(List<String> fields) {

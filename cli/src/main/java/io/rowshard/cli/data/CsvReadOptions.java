@@ -37,6 +37,12 @@ final class CsvReadOptions {
               + " line stops the import, because it may be another header.")
   boolean hasSingleHeader;
 
+  @Option(
+      names = "--allow-short-records",
+      description =
+          "Reads the fields that a CSV record lacks at its end as empty. By default, it is rejected.")
+  boolean allowsShortRecords;
+
   /** Returns whether export's conventions apply to the file with this {@code header}. */
   boolean isExport(List<String> header) {
     return isLegacyExport || CsvHeader.hasMetadata(header);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.rowshard.cli.data.CsvReadOptions.Quoting;
 import io.rowshard.protocol.Limits;
 import java.io.BufferedReader;
@@ -63,15 +64,21 @@ final class CsvRecordReader implements RecordReader {
   /** The index of the metadata column, or -1. */
   private final int metadataIndex;
 
+  /** The number of the header's fields up to its last name. */
+  private final int expectedFieldCount;
+
+  private final boolean allowsShortRecords;
   private boolean warnsOfApostrophes;
   private boolean hasRecords;
+  private boolean hasRecordsInSection;
+  private boolean hasSkippedExportedRecord;
 
   CsvRecordReader(
       BufferedReader source, FileOptions options, CsvReadOptions readOptions, PrintWriter warnings)
       throws IOException {
     this.warnings = warnings;
     hasSingleHeader = readOptions.hasSingleHeader;
-    RecordReader.skipByteOrderMark(source);
+    skipByteOrderMark(source);
     CSVFormat baseFormat =
         CSVFormat.RFC4180.builder().setIgnoreSurroundingSpaces(!options.isRaw).get();
     String prefix = readPrefix(source, options.getDelimiters());
@@ -83,6 +90,8 @@ final class CsvRecordReader implements RecordReader {
     records = parser.iterator();
     for (List<String> title : found.titles()) {
       readFields();
+      // The header of its own export is missing.
+      hasSkippedExportedRecord |= title.stream().anyMatch(ExportMarks::isExported);
       if (!CsvHeader.isBlank(title)) {
         warnings.println(
             "skipped line " + parser.getCurrentLineNumber() + ", which is above the header");
@@ -97,6 +106,9 @@ final class CsvRecordReader implements RecordReader {
             IntStream.range(0, header.keyIndex() < 0 ? fields.size() : header.keyIndex())
                 .takeWhile(this::isAuxiliaryColumn)
                 .count();
+    expectedFieldCount =
+        fields.size() - Iterables.indexOf(Lists.reverse(fields), name -> !name.isEmpty());
+    allowsShortRecords = readOptions.allowsShortRecords;
     defaultEscaping = readOptions.getEscaping(fields);
     checksLineBreaks = !readOptions.isExport(fields) && readOptions.quoting == Quoting.CHECKED;
     warnsOfApostrophes = !readOptions.isExport(fields) && !options.isRaw;
@@ -118,6 +130,7 @@ final class CsvRecordReader implements RecordReader {
       long lineNumber = parser.getCurrentLineNumber() + 1;
       List<String> fields = readFields();
       if (fields == null) {
+        checkSectionHasRecords();
         return null;
       }
       if (CsvHeader.isBlank(fields)) {
@@ -125,6 +138,12 @@ final class CsvRecordReader implements RecordReader {
       }
       if (header.isRepeatedBy(fields)) {
         warnings.println("skipped line " + lineNumber + ", which repeats the header");
+        checkSectionHasRecords();
+        hasRecordsInSection = false;
+        continue;
+      }
+      if (!hasRecords && metadataIndex < 0 && CsvHeader.isUnderline(fields)) {
+        warnings.println("skipped line " + lineNumber + ", which underlines the header");
         continue;
       }
       Line line = new Line(lineNumber, fields);
@@ -133,15 +152,32 @@ final class CsvRecordReader implements RecordReader {
         checkMetadataIsNotRenamed(fields);
       }
       hasRecords = true;
-      marks.countMarks(line.getMetadataText());
+      hasRecordsInSection = true;
       if (!line.isEmptyExport()) {
+        marks.countRecord(line.getMetadataText());
+        if (metadataIndex >= fields.size()) {
+          fields.forEach(marks::countInvalidLine);
+        }
+        if (line.isUnterminated && !ExportMarks.isExported(line.getMetadataText())) {
+          marks.countFragment();
+        }
         return line;
       }
     }
   }
 
+  /** A section is the text between two headers, or after the last. */
+  private void checkSectionHasRecords() {
+    if (!hasRecordsInSection && header.fields().size() > 2) {
+      marks.countFragment();
+    }
+  }
+
   @Override
   public @Nullable String findTruncation() {
+    if (hasSkippedExportedRecord && metadataIndex >= 0) {
+      return "an exported record is above the first header";
+    }
     // Export writes no record only below a header of the key column and the metadata column.
     boolean expectsRecords =
         metadataIndex < 0 ? input.hasEndedInsideLine() : header.fields().size() > 2;
@@ -174,6 +210,13 @@ final class CsvRecordReader implements RecordReader {
             metadataIndex < 0
                 ? prependMetadata(RecordMetadata.FIELD, header.fields())
                 : header.fields());
+  }
+
+  private static void skipByteOrderMark(BufferedReader source) throws IOException {
+    source.mark(1);
+    if (source.read() != FileOptions.BYTE_ORDER_MARK) {
+      source.reset();
+    }
   }
 
   /** Reads the text in which to search the header. It includes the whole header of an export. */
@@ -312,6 +355,11 @@ final class CsvRecordReader implements RecordReader {
       checkArgument(
           !mayBeTruncated(),
           "the file ends inside this record, so it may be truncated; if the record is complete, end it with a line break");
+      checkArgument(
+          !lacksFields(),
+          "the record has %s of the header's %s fields, so values may be in the wrong columns; quote line breaks and add the missing delimiters, or pass --allow-short-records if the last fields are empty",
+          fields.size(),
+          expectedFieldCount);
       RecordMetadata metadata = RecordMetadata.parse(getMetadataText());
       if (checksLineBreaks) {
         checkLineBreaks();
@@ -347,26 +395,37 @@ final class CsvRecordReader implements RecordReader {
 
     @Override
     public String formatRejection(String reason, UnaryOperator<String> metadataCompleter) {
+      List<String> texts = new ArrayList<>(fields);
+      if (!lacksFields() && !mayBeTruncated()) {
+        padFields(texts, expectedFieldCount); // The rejected line then needs no flag.
+      }
       if (metadataIndex < 0) {
         RecordMetadata added = new RecordMetadata();
         if (Stream.concat(header.fields().stream(), fields.stream())
             .anyMatch(FormulaEscaping::isEscapedDifferently)) {
           added.escaping = FormulaEscaping.ALL;
         }
-        return formatLine(reason, prependMetadata(metadataCompleter.apply(added.format()), fields));
+        return formatLine(reason, prependMetadata(metadataCompleter.apply(added.format()), texts));
       }
-      List<String> texts = new ArrayList<>(fields);
-      while (texts.size() <= metadataIndex) {
-        texts.add("");
-      }
+      padFields(texts, metadataIndex + 1);
       // The rejected line gets a line break and metadata, so only this property shows the defect.
       String metadataText = ExportMarks.removeMarks(getMetadataText());
-      if (mayBeTruncated()) {
+      if (mayBeTruncated() || (lacksFields() && fields.size() <= metadataIndex)) {
         metadataText =
             RecordMetadata.TRUNCATED_PROPERTY + (metadataText.isEmpty() ? "" : "&" + metadataText);
       }
       texts.set(metadataIndex, metadataCompleter.apply(metadataText));
       return formatLine(reason, texts);
+    }
+
+    private static void padFields(List<String> texts, int fieldCount) {
+      while (texts.size() < fieldCount) {
+        texts.add("");
+      }
+    }
+
+    private boolean lacksFields() {
+      return fields.size() < expectedFieldCount && !allowsShortRecords;
     }
 
     private String getMetadataText() {
@@ -375,8 +434,9 @@ final class CsvRecordReader implements RecordReader {
 
     private boolean mayBeTruncated() {
       return isUnterminated
-          && metadataIndex == header.fields().size() - 1
-          && (getMetadataText().isEmpty() || marks.isLastRecordMissing());
+          && (fields.size() < expectedFieldCount
+              || (metadataIndex == header.fields().size() - 1
+                  && (getMetadataText().isEmpty() || marks.isLastRecordMissing())));
     }
 
     private boolean isEmptyExport() {
@@ -386,8 +446,11 @@ final class CsvRecordReader implements RecordReader {
 
     /** A line is a record if its metadata field is empty or has a property, which no name has. */
     private void checkIsNotHeader() throws IOException {
+      // A header that follows a truncated record on its line adds fields.
       boolean hasMetadataField =
           metadataIndex >= 0
+              && (fields.size() <= header.fields().size()
+                  || metadataIndex < header.fields().size() - 1)
               && metadataIndex < fields.size()
               && (getMetadataText().isEmpty() || getMetadataText().contains("="));
       String name = hasSingleHeader || hasMetadataField ? null : header.findIdentifyingName(fields);

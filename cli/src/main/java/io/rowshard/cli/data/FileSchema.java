@@ -75,7 +75,7 @@ final class FileSchema {
   /** Returns the metadata field {@code text} of a rejected record, so that it needs no flags. */
   String completeRejectedMetadata(String text) {
     if (text.startsWith(RecordMetadata.TRUNCATED_PROPERTY)) {
-      // Only the last record can be truncated, and it has the layout of the one before it.
+      // A record that has lost its metadata has the layout of its neighbors.
       text = lastMetadata.copyLayout().mergeInto(text);
     }
     RecordMetadata added = decoder.describeFlags();

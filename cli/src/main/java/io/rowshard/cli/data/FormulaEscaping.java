@@ -28,9 +28,17 @@ enum FormulaEscaping {
   private static final Pattern ESCAPE = compileAtFormulas("'");
   private static final Pattern NEGATIVE_NUMBER = Pattern.compile("-\\d+(?:\\.\\d+)?");
 
+  /**
+   * Releases before 0.4.0 escaped some of these, so {@link #unescape} uses the narrower pattern.
+   */
+  private static final Pattern NEGATIVE_FLOAT =
+      Pattern.compile("-(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][-+]?\\d++)?");
+
   /** Escapes a field. A negative number stays a number. */
   String escape(String text) {
-    return isNegativeNumber(text) ? text : escapeFirstField(text);
+    return text.startsWith("-") && NEGATIVE_FLOAT.matcher(text).matches()
+        ? text
+        : escapeFirstField(text);
   }
 
   /** Escapes the field that starts a line, where even a negative number can start a formula. */

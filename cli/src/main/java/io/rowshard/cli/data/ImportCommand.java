@@ -48,7 +48,8 @@ public final class ImportCommand extends FileCommand {
   @Option(
       names = "--rejects",
       paramLabel = "FILE",
-      description = "Receives rejected records with their causes. Default: FILE.rejected.FORMAT.")
+      description =
+          "Receives rejected records with their causes. Default: FILE.rejected.FORMAT, which is numbered instead of replaced if the input is a pipe.")
   private @Nullable Path rejectsFile;
 
   @Option(
@@ -59,7 +60,8 @@ public final class ImportCommand extends FileCommand {
 
   @Option(
       names = "--allow-partial",
-      description = "Imports an export that lacks its last record, such as a filtered one.")
+      description =
+          "Imports an export that lacks records, such as a filtered one, or an empty file.")
   private boolean allowsPartial;
 
   @Mixin private CsvReadOptions csvOptions = new CsvReadOptions();
@@ -106,9 +108,13 @@ public final class ImportCommand extends FileCommand {
         : new JsonRecordReader(source, options.keyColumn);
   }
 
+  private boolean isRegularFile() {
+    return !options.isStandardStream() && Files.isRegularFile(options.file);
+  }
+
   private FileSchema loadSchema(RowDecoder decoder) throws IOException {
     FileSchema schema = new FileSchema(decoder);
-    if (!options.isStandardStream() && Files.isRegularFile(options.file)) {
+    if (isRegularFile()) {
       try (BufferedReader source = openSource()) {
         RecordReader reader = createReader(source, new PrintWriter(Writer.nullWriter()));
         schema.scanFile(reader);
@@ -122,7 +128,7 @@ public final class ImportCommand extends FileCommand {
     String truncation = reader.findTruncation();
     if (truncation != null && !allowsPartial) {
       throw new IOException(
-          "the input may be truncated, because %s; %d records were imported. Copy or export it again, or pass --allow-partial if records were removed on purpose"
+          "the input may be truncated, because %s; %d records were imported. Copy or export it again, or pass --allow-partial if you have removed or copied records"
               .formatted(truncation, importedCount));
     }
   }
@@ -151,6 +157,7 @@ public final class ImportCommand extends FileCommand {
             schema,
             record -> createPuts(decoder, record),
             rejects,
+            /* replacesRejectsFile= */ rejectsFile != null || isRegularFile(),
             output.getErrorWriter())) {
       importer.importRecords();
       checkComplete(reader, importer.getImportedCount());
@@ -160,7 +167,7 @@ public final class ImportCommand extends FileCommand {
             .getErrorWriter()
             .println("warning: no record was rejected; " + rejects + " is from an earlier import");
       }
-      printSummary(importer, rejects);
+      printSummary(importer, importer.getRejectsFile());
       return importer.getRejectedCount() == 0 ? 0 : EXIT_ROWS_REJECTED;
     } finally {
       try {
@@ -227,6 +234,9 @@ public final class ImportCommand extends FileCommand {
   private List<Mutation> createPuts(RowDecoder decoder, FileRecord record) {
     lastKey = record.fields().getOrDefault(decoder.keyColumn(), lastKey);
     unseenCounters.removeIf(record.fields()::containsKey);
+    if (!unseenCounters.isEmpty() && options.getFormat() != FileOptions.Format.CSV) {
+      cells.checkCounterLists(record.fields().keySet());
+    }
     return decoder.decodeRecord(record);
   }
 }

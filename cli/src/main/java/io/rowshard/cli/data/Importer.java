@@ -40,11 +40,12 @@ final class Importer implements Closeable {
   private final RecordReader reader;
   private final FileSchema schema;
   private final Function<FileRecord, List<Mutation>> converter;
-  private final Path rejectsFile;
+  private final boolean replacesRejectsFile;
   private final PrintWriter errors;
   private final Progress progress;
   private final ArrayDeque<PendingRecord> window = new ArrayDeque<>();
   private final DistinctKeyCounter rows = new DistinctKeyCounter(MAX_EXACT_ROW_COUNT);
+  private Path rejectsFile;
   private long windowBytes;
   private long rejectedCount;
   private @Nullable AtomicFile rejects;
@@ -55,12 +56,14 @@ final class Importer implements Closeable {
       FileSchema schema,
       Function<FileRecord, List<Mutation>> converter,
       Path rejectsFile,
+      boolean replacesRejectsFile,
       PrintWriter errors) {
     this.writer = writer;
     this.reader = reader;
     this.schema = schema;
     this.converter = converter;
     this.rejectsFile = rejectsFile;
+    this.replacesRejectsFile = replacesRejectsFile;
     this.errors = errors;
     progress = new Progress(errors, "imported", "records");
   }
@@ -78,9 +81,16 @@ final class Importer implements Closeable {
     while (!window.isEmpty()) {
       finishOldest();
     }
-    if (rejects != null) {
+    if (rejects != null && replacesRejectsFile) {
       rejects.commit(/* overwrite= */ true);
+    } else if (rejects != null) {
+      rejectsFile = rejects.commitUnderUnusedName();
     }
+  }
+
+  /** Returns the file that has the rejected records, if there are any. */
+  Path getRejectsFile() {
+    return rejectsFile;
   }
 
   /** Returns the counter of the rows that the imported records were written to. */

@@ -3,12 +3,14 @@ package io.rowshard.cli.data;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,16 +34,23 @@ final class JsonRecordReader implements RecordReader {
   private static final Pattern METADATA_FIELD =
       Pattern.compile("(\"" + RecordMetadata.FIELD + "\"\\s*+:\\s*+\")([^\"]*+)");
 
+  private static final Pattern EMPTY_EXPORT =
+      Pattern.compile(
+          "\\s*+\\{\\s*+\"%s\"\\s*+:\\s*+\"%s\"\\s*+}\\s*+"
+              .formatted(RecordMetadata.FIELD, ExportMarks.EMPTY_EXPORT));
+
+  private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is(FileOptions.BYTE_ORDER_MARK);
+
   private final ExportMarks marks = new ExportMarks();
   private final BufferedReader reader;
   private final String keyField;
   private long lineNumber;
   private boolean isFirstRecord = true;
+  private boolean isLastLineComplete = true;
 
-  JsonRecordReader(BufferedReader reader, String keyField) throws IOException {
+  JsonRecordReader(BufferedReader reader, String keyField) {
     this.reader = reader;
     this.keyField = keyField;
-    RecordReader.skipByteOrderMark(reader);
   }
 
   @Override
@@ -53,6 +62,8 @@ final class JsonRecordReader implements RecordReader {
   public @Nullable Line readRecord() throws IOException {
     for (String line; (line = reader.readLine()) != null; ) {
       lineNumber++;
+      // Each of several concatenated files may start with a byte order mark.
+      line = BYTE_ORDER_MARK.trimLeadingFrom(line);
       if (line.isBlank()) {
         continue;
       }
@@ -63,14 +74,25 @@ final class JsonRecordReader implements RecordReader {
                 + " starts a JSON array or a multi-line object, but JSON Lines has one object on each line; convert it with jq -c");
       }
       isFirstRecord = false;
+      isLastLineComplete = line.stripTrailing().endsWith("}");
       Line record = new Line(lineNumber, line);
-      // Spares most lines a second parse.
-      if (line.contains("true")) {
-        marks.countMarks(record.readMetadataText());
+      if (!EMPTY_EXPORT.matcher(line).matches()) {
+        countRecord(record);
+        return record;
       }
-      return record;
+    }
+    if (!isLastLineComplete) {
+      marks.countFragment();
     }
     return null;
+  }
+
+  private void countRecord(Line record) throws IOException {
+    try {
+      marks.countRecord(record.findMetadataText());
+    } catch (JsonProcessingException e) {
+      marks.countInvalidLine(record.text);
+    }
   }
 
   @Override
@@ -84,7 +106,7 @@ final class JsonRecordReader implements RecordReader {
 
   @Override
   public @Nullable String findTruncation() {
-    return marks.findTruncation();
+    return isFirstRecord ? "it is empty" : marks.findTruncation();
   }
 
   @Override
@@ -130,18 +152,30 @@ final class JsonRecordReader implements RecordReader {
       }
     }
 
-    /** Returns the metadata field, which is empty if the line is invalid before its end. */
+    /** Parses only a line that may have a mark, so a mark counts only in valid JSON. */
+    private String findMetadataText() throws IOException {
+      if (text.contains("true")) {
+        return readMetadataText();
+      }
+      int offset = text.lastIndexOf("\"" + RecordMetadata.FIELD);
+      Matcher field = METADATA_FIELD.matcher(text);
+      return offset >= 0 && field.find(offset) ? field.group(2) : "";
+    }
+
+    /** Returns the metadata field, and fails if the line is invalid. */
     private String readMetadataText() throws IOException {
       try (JsonParser parser = FACTORY.createParser(text)) {
+        String metadataText = "";
         parser.nextToken();
         for (String name; (name = parser.nextFieldName()) != null; parser.skipChildren()) {
           if (parser.nextToken() == JsonToken.VALUE_STRING && RecordMetadata.isField(name)) {
-            return parser.getText();
+            metadataText = parser.getText();
           }
         }
-        return "";
-      } catch (JsonProcessingException e) {
-        return "";
+        if (parser.nextToken() != null) {
+          throw new JsonParseException(parser, "the line has more than one JSON value");
+        }
+        return metadataText;
       }
     }
 

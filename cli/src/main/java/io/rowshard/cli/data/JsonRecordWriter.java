@@ -26,4 +26,13 @@ record JsonRecordWriter(Writer writer, boolean isPlain) implements RecordWriter 
     }
     writer.append(Output.formatJson(object)).append('\n');
   }
+
+  @Override
+  public void writeEmptyExport() throws IOException {
+    if (!isPlain) {
+      writer
+          .append(Output.formatJson(Map.of(RecordMetadata.FIELD, ExportMarks.EMPTY_EXPORT)))
+          .append('\n');
+    }
+  }
 }

@@ -46,9 +46,9 @@ final class RecordMetadata {
   final Map<String, Long> cellTimestampsMillis = new LinkedHashMap<>();
 
   /** Only export sets these. On import, {@link ExportMarks} counts them in the field's text. */
-  boolean isFirst;
+  @Nullable String firstMark;
 
-  boolean isLast;
+  @Nullable String lastMark;
 
   static boolean isField(String name) {
     return name.equalsIgnoreCase(FIELD);
@@ -65,7 +65,7 @@ final class RecordMetadata {
       }
       checkArgument(
           !property.equals(TRUNCATED_PROPERTY),
-          "an earlier file ended inside this record, so it may be truncated; complete it, and remove '%s' and its '&' from the field %s",
+          "an earlier file lacked the end of this record, so it may be truncated; complete it, and remove '%s' and its '&' from the field %s",
           TRUNCATED_PROPERTY,
           FIELD);
       List<String> parts = Splitter.on('=').splitToList(property);
@@ -109,8 +109,8 @@ final class RecordMetadata {
   /** Returns the text of the metadata field, which is empty if no property is set. */
   String format() {
     StringJoiner query = new StringJoiner("&");
-    if (isFirst) {
-      query.add(ExportMarks.FIRST);
+    if (firstMark != null) {
+      query.add(firstMark);
     }
     addProperty(query, "key-column", keyColumn);
     addProperty(query, "key-encoding", keyEncoding);
@@ -122,8 +122,8 @@ final class RecordMetadata {
     addProperty(query, "timestamp", timestampMillis);
     cellTimestampsMillis.forEach(
         (column, millis) -> addProperty(query, "cell-timestamp", millis + "." + column));
-    if (isLast) {
-      query.add(ExportMarks.LAST);
+    if (lastMark != null) {
+      query.add(lastMark);
     }
     return query.toString();
   }
@@ -183,7 +183,6 @@ final class RecordMetadata {
         checkArgument(parts.size() == 2);
         cellTimestampsMillis.put(parts.get(1), parseTimestamp(parts.get(0)));
       }
-      case "lines" -> {} // Earlier exports have it.
       default -> throw new IllegalArgumentException("unknown property " + name);
     }
   }

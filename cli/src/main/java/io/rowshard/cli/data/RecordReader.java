@@ -1,6 +1,5 @@
 package io.rowshard.cli.data;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +44,4 @@ interface RecordReader {
 
   /** Returns what a file of rejected rows starts with. */
   String formatRejectionHeader();
-
-  static void skipByteOrderMark(BufferedReader source) throws IOException {
-    source.mark(1);
-    if (source.read() != FileOptions.BYTE_ORDER_MARK) {
-      source.reset();
-    }
-  }
 }

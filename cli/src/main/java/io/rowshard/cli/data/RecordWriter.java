@@ -8,17 +8,23 @@ interface RecordWriter {
   void writeRecord(FileRecord record) throws IOException;
 
   /** Writes whatever distinguishes an export without rows from a truncated one. */
-  default void writeEmptyExport() throws IOException {}
+  void writeEmptyExport() throws IOException;
 
   /** Writes all records of an export, with the {@link ExportMarks}. */
   default void writeExport(Iterator<FileRecord> records) throws IOException {
     if (!records.hasNext()) {
       writeEmptyExport();
     }
-    for (boolean isFirst = true; records.hasNext(); isFirst = false) {
+    String exportId = "";
+    for (long recordCount = 1; records.hasNext(); recordCount++) {
       FileRecord record = records.next();
-      record.metadata().isFirst = isFirst;
-      record.metadata().isLast = !records.hasNext();
+      if (recordCount == 1) {
+        exportId = ExportMarks.computeExportId(record);
+        record.metadata().firstMark = ExportMarks.formatFirst(exportId, !records.hasNext());
+      }
+      if (!records.hasNext()) {
+        record.metadata().lastMark = ExportMarks.formatLast(exportId, recordCount);
+      }
       writeRecord(record);
     }
   }

@@ -1,25 +1,32 @@
 package io.rowshard.cli.data;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Doubles;
 import io.rowshard.client.Append;
 import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
+import io.rowshard.client.ReadOptions;
 import io.rowshard.client.RowKeys;
 import io.rowshard.client.RowWriter;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.RowshardException;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -52,7 +59,7 @@ public final class WriteCommands {
     }
 
     final @Nullable Condition parseCondition() {
-      return conditions.parseCondition(cells.columnEncoding, this::parseColumn, this::parseValue);
+      return conditions.parseCondition(cells, this::parseColumn, this::parseValue);
     }
 
     final int writeRow(String key) {
@@ -64,6 +71,9 @@ public final class WriteCommands {
       CompletableFuture<WriteResult> result;
       try (RowshardClient client = clientOptions.connect();
           RowWriter writer = client.createWriter()) {
+        if (condition != null) {
+          checkIsNotCounter(client, mutation.getRowKey(), condition);
+        }
         result = writer.write(mutation);
         writer.flush();
       } catch (FlushException e) {
@@ -89,6 +99,33 @@ public final class WriteCommands {
       return 0;
     }
 
+    /** Refuses to compare a decimal number as text with a cell that holds a counter. */
+    private void checkIsNotCounter(RowshardClient client, byte[] rowKey, Condition condition) {
+      byte[] column = condition.getColumn();
+      if (cells.valueEncoding != ByteEncoding.TEXT
+          || cells.isCounter(column)
+          || Doubles.tryParse(new String(condition.getValue(), UTF_8)) == null) {
+        return;
+      }
+      byte[] cell;
+      try {
+        cell =
+            client
+                .get(table, rowKey, ReadOptions.DEFAULT.withColumns(List.of(column)))
+                .map(row -> row.getValue(column))
+                .orElse(null);
+      } catch (RowshardException e) {
+        if (e.getCode() == ErrorCode.PERMISSION_DENIED) {
+          return; // The write decides whether this identity may use conditions.
+        }
+        throw e;
+      }
+      // No text starts with either byte, and every counter within 2^56 of zero does.
+      checkArgument(
+          cell == null || cell.length != Long.BYTES || (cell[0] != 0 && cell[0] != -1),
+          "--if would compare text with a counter; name its column with --counter");
+    }
+
     /** The session ends with this process, so the client's advice to call resolve cannot help. */
     private String describeRepetition(Mutation mutation) {
       return this instanceof ReadModifyWriteCommand && mutation.getIdempotencyKey() == null
@@ -109,12 +146,15 @@ public final class WriteCommands {
 
     /** Passes the two sides of each {@code COLUMN=VALUE} argument to {@code consumer}. */
     final void splitAssignments(List<String> assignments, BiConsumer<String, String> consumer) {
+      Set<String> columns = new HashSet<>();
       for (String assignment : assignments) {
         MatchResult separator = cells.columnEncoding.findSeparator(assignment, EQUALS_SIGN);
         checkArgument(separator != null, "'%s' must have the form COLUMN=VALUE", assignment);
-        consumer.accept(
-            assignment.substring(0, separator.start()), assignment.substring(separator.end()));
+        String column = assignment.substring(0, separator.start());
+        columns.add(column);
+        consumer.accept(column, assignment.substring(separator.end()));
       }
+      cells.checkCounterLists(columns);
     }
   }
 
@@ -216,8 +256,13 @@ public final class WriteCommands {
       Increment increment = new Increment(table, rowKey);
       splitAssignments(
           assignments,
-          (column, delta) ->
-              increment.add(parseColumn(column), CellFormat.parseInteger(column, delta)));
+          (column, delta) -> {
+            increment.add(parseColumn(column), CellFormat.parseInteger(column, delta));
+            // For the condition. An encoded value is already binary.
+            if (cells.valueEncoding == ByteEncoding.TEXT) {
+              cells.counters.add(column);
+            }
+          });
       applyIdempotencyKey(increment::idempotencyKey, increment::idempotencyKey);
       return increment;
     }

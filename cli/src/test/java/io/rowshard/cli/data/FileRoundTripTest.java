@@ -179,14 +179,14 @@ final class FileRoundTripTest {
 
   @Test
   void exportThatEndsInsideAValueHasThatRecordRejected() throws IOException {
-    String csv = "key,n,_rowshard\r\na,1\r\nb,123";
+    String csv = "key,n,_rowshard\r\na,1,\r\nb,123";
     RecordReader reader = openCsv(csv);
 
     assertThat(reader.readRecord().parseFields().fields()).containsEntry("n", "1");
     assertThatIllegalArgumentException()
         .isThrownBy(reader.readRecord()::parseFields)
         .withMessageContaining("may be truncated");
-    assertThat(readRows(openCsv(csv + "\n"))).hasSize(2);
+    assertThat(readRows(openCsv(csv + ",\n"))).hasSize(2);
     assertThat(readRows(openCsv(csv + ",timestamp=5"))).hasSize(2);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> readRows(openCsv(csv + ",")))

@@ -16,7 +16,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Reads prefixes of an export whose last record is {@code b,1234567,counter=n&timestamp=…}. */
 final class TruncatedExportTest {
   private static final long TIMESTAMP_MILLIS = 1_799_409_600_000L;
+  private static final Pattern MARK =
+      Pattern.compile("first=true&[^l]|first=true&li|\\d&last=true");
 
   @ParameterizedTest
   @ValueSource(strings = {"b,123", "b,1234567", "b,1234567,", "b,1234567,counter=n&timestamp=1799"})
@@ -62,10 +67,10 @@ final class TruncatedExportTest {
 
   @Test
   void rejectionOfATerminatedRecordIsNotMarked() throws IOException {
-    assertThat(parseRecords(formatLastRejection(truncateExport("b,123") + "\r\n"))).hasSize(1);
+    assertThat(parseRecords(formatLastRejection(truncateExport("b,123") + ",\r\n"))).hasSize(1);
   }
 
-  /** A cut is harmless only before the first character and within the last line break. */
+  /** A cut is harmless only within the last line break. */
   @ParameterizedTest
   @CsvSource({"CSV,1", "CSV,3", "JSONL,1", "JSONL,3"})
   void everyTruncationIsDetectedAndYieldsNoWrongRecord(Format format, int rowCount)
@@ -75,7 +80,7 @@ final class TruncatedExportTest {
     assertThat(readCompletely(format, export, expectedRecords)).isTrue();
     assertThat(expectedRecords).hasSize(rowCount);
 
-    for (int length = 1; length <= export.length(); length++) {
+    for (int length = 0; length <= export.length(); length++) {
       String prefix = export.substring(0, length);
       List<String> records = new ArrayList<>();
       assertThat(readCompletely(format, prefix, records))
@@ -100,6 +105,66 @@ final class TruncatedExportTest {
     assertThat(readCompletely(format, export + truncated, records)).isFalse();
   }
 
+  /** Only the loss of whole exports leaves no trace. Rejecting a record does not report a loss. */
+  @ParameterizedTest
+  @EnumSource
+  void anyTruncationOrOmissionInAConcatenationIsRefused(Format format) throws IOException {
+    int refusalCount = 0;
+    for (int seed = 0; seed < 20_000; seed++) {
+      Random random = new Random(seed);
+      List<List<String>> keysByExport = new ArrayList<>();
+      StringBuilder input = new StringBuilder();
+      int cutIndex = random.nextInt(8);
+      for (int index = random.nextInt(4); index >= 0; index--) {
+        String prefix = "export" + index + "-row";
+        keysByExport.add(
+            IntStream.range(0, random.nextInt(6)).mapToObj(row -> prefix + row + ".").toList());
+        String export = formatExport(format, keysByExport.get(keysByExport.size() - 1));
+        input.append(
+            export, 0, index == cutIndex ? random.nextInt(export.length()) : export.length());
+      }
+      List<String> lines = new ArrayList<>(List.of(input.toString().split("(?<=\n)")));
+      int start = random.nextInt(lines.size());
+      lines.subList(start, random.nextInt(start, lines.size() + 1)).clear();
+      String text = String.join("", lines);
+
+      if (isRefused(format, text)) {
+        refusalCount++;
+        continue;
+      }
+      for (List<String> keys : keysByExport) {
+        // Without any mark, the records are an export of a release before 0.3.0.
+        if (keys.stream().anyMatch(text::contains) && MARK.matcher(text).find()) {
+          assertThat(keys).as("seed %d: %s", seed, text).allMatch(text::contains);
+        }
+      }
+    }
+    assertThat(refusalCount).isBetween(5_000, 18_000);
+  }
+
+  private static boolean isRefused(Format format, String text) {
+    try {
+      RecordReader reader = openReader(format, text);
+      while (reader.readRecord() != null) {}
+      // A header that has lost the key column makes import reject every record.
+      return reader.findTruncation() != null || !reader.allowsField("key");
+    } catch (IOException e) {
+      return true;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void exportOfThePreviousReleaseIsCompleteAloneAndInAConcatenation(Format format)
+      throws IOException {
+    String export = formatExport(format, List.of("a", "b", "c"));
+    String previous = export.replaceAll("&lines=[\\w.]+", "");
+
+    for (String text : List.of(previous, previous + export, export + previous)) {
+      assertThat(readCompletely(format, text, new ArrayList<>())).as("%s", text).isTrue();
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void reorderedExportIsComplete(Format format) throws IOException {
@@ -117,7 +182,7 @@ final class TruncatedExportTest {
         List.of(
             formatLastRejection(formatExport(Format.CSV, List.of("a"))),
             requireNonNull(json.readRecord()).formatRejection("cause", text -> text))) {
-      assertThat(rejects).contains("counter=n&timestamp=").doesNotContain("first", "last");
+      assertThat(rejects).contains("counter=n&timestamp=").doesNotContain("first", "last", "lines");
     }
   }
 

@@ -14,10 +14,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** A UTF-8 file of {@code key=value} lines and {@code #} comments, with no escape sequences. */
 public final class ConfigFile {
+  private static final Pattern TRAILING_COMMENT = Pattern.compile("\\s#");
+
   private ConfigFile() {}
 
   /** Returns the entries in key order. */
@@ -38,6 +41,11 @@ public final class ConfigFile {
       if (separator <= 0) {
         throw new ConfigException(
             "%s:%d: expected key=value, but found '%s'".formatted(file, index + 1, line));
+      }
+      if (TRAILING_COMMENT.matcher(line).find()) {
+        throw new ConfigException(
+            "%s:%d: '%s' seems to end with a comment; move that to its own line, or pass a value that contains ' #' as a flag"
+                .formatted(file, index + 1, line));
       }
       String key = line.substring(0, separator).strip();
       if (entries.put(key, line.substring(separator + 1).strip()) != null) {

@@ -198,6 +198,9 @@ final class NodeConfigTest {
     Files.writeString(file, "port: 1\n");
     assertThatThrownBy(() -> ConfigFile.read(file))
         .hasMessageContaining("a.conf:1: expected key=value");
+    Files.writeString(file, "rack=r2  # east row\n");
+    assertThatThrownBy(() -> ConfigFile.read(file))
+        .hasMessageContaining("a.conf:1: 'rack=r2  # east row' seems to end with a comment");
   }
 
   @ParameterizedTest
