@@ -63,11 +63,13 @@ final class RollbackCheck {
     List<FileInfo> runs =
         Manifests.listRunFiles(standby.cluster.getMetadata().getRange(TABLE, key).getManifest());
     FileInfo run = runs.get(runs.size() - 1);
-    standby
-        .cluster
-        .getServers()
-        .forEach(
-            server -> ReplicaFiles.deleteReplicas(server.getMachine(), Set.of(run.getFileId())));
+    // The status relies on a process to keep the replicas that it has confirmed.
+    for (Node server : standby.cluster.getServers()) {
+      server.getMachine().cutPower();
+      ReplicaFiles.deleteReplicas(server.getMachine(), Set.of(run.getFileId()));
+      server.start();
+    }
+    simulation.runFor(Duration.ofSeconds(5));
     repeatCall(standby, () -> admin.findDataLoss().thenCompose(admin::acceptDataLoss));
     simulation.runFor(Duration.ofSeconds(15));
     repeatCall(standby, () -> admin.getReplications().deleteReplication(TABLE, /* force= */ true));
