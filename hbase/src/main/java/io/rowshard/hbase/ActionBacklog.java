@@ -2,9 +2,12 @@ package io.rowshard.hbase;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Counts the memory of the actions that wait outside the client, where its buffer does not limit
- * them. Thread-safe.
+ * them. Each table has its own limit, so that one at its quota delays no other. Thread-safe.
  */
 final class ActionBacklog {
   /** The estimated size of an action's objects and futures. */
@@ -13,24 +16,32 @@ final class ActionBacklog {
   static final long MAX_BYTES = 16 << 20;
 
   // Guarded by this.
-  private long usedBytes;
+  private final Map<String, Long> usedBytesByTable = new HashMap<>();
 
-  synchronized void addBytes(long byteCount) {
-    usedBytes += byteCount;
+  synchronized void addBytes(String table, long byteCount) {
+    usedBytesByTable.merge(table, byteCount, Long::sum);
   }
 
-  synchronized void releaseBytes(long byteCount) {
-    usedBytes -= byteCount;
-    if (usedBytes <= MAX_BYTES) {
+  synchronized void releaseBytes(String table, long byteCount) {
+    addBytes(table, -byteCount);
+    usedBytesByTable.remove(table, 0L);
+    if (!isFull(table)) {
       notifyAll();
     }
   }
 
-  /** Blocks while the backlog is above its limit, unless this thread is interrupted. */
-  synchronized void awaitCapacity(long timeoutNanos) {
+  private boolean isFull(String table) {
+    return usedBytesByTable.getOrDefault(table, 0L) > MAX_BYTES;
+  }
+
+  /**
+   * Blocks while the backlog of {@code table} is above its limit, unless this thread is
+   * interrupted.
+   */
+  synchronized void awaitCapacity(String table, long timeoutNanos) {
     long deadlineNanos = System.nanoTime() + timeoutNanos;
     try {
-      while (usedBytes > MAX_BYTES && deadlineNanos - System.nanoTime() > 0) {
+      while (isFull(table) && deadlineNanos - System.nanoTime() > 0) {
         NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
       }
     } catch (InterruptedException e) {

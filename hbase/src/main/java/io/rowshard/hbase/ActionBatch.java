@@ -82,7 +82,7 @@ final class ActionBatch {
     var prepared = actions.stream().map(batch::prepareOrFail).toList();
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>(prepared.size());
     for (Supplier<CompletableFuture<Outcome>> action : prepared) {
-      session.backlog().awaitCapacity(call.getRemainingNanos());
+      session.backlog().awaitCapacity(batch.table, call.getRemainingNanos());
       outcomes.add(call.startAction(action));
     }
     return outcomes;
@@ -297,7 +297,7 @@ final class ActionBatch {
   }
 
   private <T> CompletableFuture<T> startRead(Supplier<CompletableFuture<T>> read) {
-    return session.readLimiter().startRead(() -> call.startAction(read));
+    return session.readLimiter().startRead(table, () -> call.startAction(read));
   }
 
   @SuppressWarnings("ArrayRecordComponent") // Writes are not compared.

@@ -19,14 +19,17 @@ final class ReadLimiter {
     this.backlog = backlog;
   }
 
-  /** Runs {@code read}, which must not throw, now or after other reads end. Never blocks. */
-  <T> CompletableFuture<T> startRead(Supplier<CompletableFuture<T>> read) {
+  /**
+   * Runs a {@code read} of {@code table}, which must not throw, now or after other reads end. Never
+   * blocks.
+   */
+  <T> CompletableFuture<T> startRead(String table, Supplier<CompletableFuture<T>> read) {
     if (!permits.hasQueuedThreads() && permits.tryAcquire()) {
       return startPermittedRead(read);
     }
-    backlog.addBytes(ActionBacklog.ACTION_OVERHEAD_BYTES);
+    backlog.addBytes(table, ActionBacklog.ACTION_OVERHEAD_BYTES);
     return CompletableFuture.runAsync(permits::acquireUninterruptibly, executor)
-        .thenRun(() -> backlog.releaseBytes(ActionBacklog.ACTION_OVERHEAD_BYTES))
+        .thenRun(() -> backlog.releaseBytes(table, ActionBacklog.ACTION_OVERHEAD_BYTES))
         .thenCompose(unused -> startPermittedRead(read))
         .copy();
   }

@@ -2,6 +2,9 @@ package io.rowshard.hbase;
 
 import static java.util.concurrent.CompletableFuture.allOf;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.RowMutations;
@@ -45,8 +48,14 @@ final class RowSequencer {
   private static final long CELL_OVERHEAD_BYTES = 48;
   private static final Tail IDLE = new Tail(NO_PREREQUISITE, NO_PREREQUISITE);
 
-  /** Starts the delayed writes. Like any other writer, it blocks while the buffer is full. */
-  private final Executor executor = MoreExecutors.newSequentialExecutor(AsyncCalls.EXECUTOR);
+  /**
+   * Each starts the delayed writes of one table. Like any other writer, it blocks while the buffer
+   * is full or the table is at its quota. Its tasks keep it reachable.
+   */
+  private final LoadingCache<String, Executor> executorsByTable =
+      CacheBuilder.newBuilder()
+          .weakValues()
+          .build(CacheLoader.from(() -> MoreExecutors.newSequentialExecutor(AsyncCalls.EXECUTOR)));
 
   // Guarded by this.
   private final Map<RowId, Tail> tailsByRow = new HashMap<>();
@@ -84,11 +93,13 @@ final class RowSequencer {
     }
     if (!tail.submitted.isDone()) {
       long byteCount = ActionBacklog.ACTION_OVERHEAD_BYTES + estimateBytes(mutation);
-      backlog.addBytes(byteCount);
-      tail.submitted.thenRun(() -> backlog.releaseBytes(byteCount));
+      backlog.addBytes(row.table(), byteCount);
+      tail.submitted.thenRun(() -> backlog.releaseBytes(row.table(), byteCount));
     }
     CompletableFuture<CompletableFuture<T>> started =
-        ready.handleAsync((unused, failure) -> sender.get(), isDelayed ? executor : Runnable::run);
+        ready.handleAsync(
+            (unused, failure) -> sender.get(),
+            isDelayed ? executorsByTable.getUnchecked(row.table()) : Runnable::run);
     if (mode == Mode.PIPELINED) {
       started.thenRun(() -> tail.submitted.complete(null));
     }
@@ -101,7 +112,9 @@ final class RowSequencer {
               // The executor keeps a long chain of finished writes from overflowing the stack.
               previous.finished.thenRunAsync(
                   () -> finishWrite(row, tail),
-                  previous.finished.isDone() ? Runnable::run : executor);
+                  previous.finished.isDone()
+                      ? Runnable::run
+                      : executorsByTable.getUnchecked(row.table()));
             })
         .copy();
   }

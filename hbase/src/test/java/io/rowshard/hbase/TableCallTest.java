@@ -722,6 +722,7 @@ final class TableCallTest {
             .mapToObj(
                 index ->
                     limiter.startRead(
+                        "table",
                         () -> {
                           startedCount.incrementAndGet();
                           return reply;
