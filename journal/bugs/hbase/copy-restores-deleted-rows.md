@@ -9,6 +9,6 @@ version deleted its column, although the same put had an older, live version.
 
 **Fix:** In these jobs, `ImportWrites` omits the cells that the current row's markers hide, and repeats the versions that they reveal.
 
-**Cost:** The mutator keeps one row's markers and last put. A later job can still write an older cell of a deleted row.
+**Cost:** The mutator keeps one row's markers and last put. A later job can [still write](../open/copy-restores-deleted-row.md) an older cell of a deleted row.
 
 **Test:** `ImportWritesTest`.

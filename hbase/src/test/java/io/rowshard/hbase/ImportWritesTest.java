@@ -2,6 +2,7 @@ package io.rowshard.hbase;
 
 import static org.apache.hadoop.hbase.util.Bytes.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.cli.LocalCluster;
 import java.io.IOException;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Writes the cells of raw scans in the order of the mapper of Import and CopyTable. */
 @NeedsHBaseRuntime
@@ -62,6 +65,22 @@ final class ImportWritesTest {
   @Test
   void deletedRowStaysDeleted() throws IOException {
     assertThat(runJob(IMPORTER, createDeletedAndLiveRow())).containsExactly("live");
+  }
+
+  /** The job's other row makes the mutator forget the marker, as a later job lacks it. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void rowStaysDeletedAfterItsMarkerHasBeenWritten() throws IOException {
+    List<String> values =
+        runJob(
+            IMPORTER,
+            List.of(
+                new Delete(KEY),
+                new Put(NEXT_KEY).addColumn(FAMILY, QUALIFIER, 10, toBytes("live")),
+                new Put(KEY).addColumn(FAMILY, QUALIFIER, 10, DELETED_VALUE)));
+
+    assertThat(values).isIn(List.of("live"), List.of("deleted", "live"));
+    assertSoftly(softly -> softly.assertThat(values).containsExactly("live"));
   }
 
   @Test
