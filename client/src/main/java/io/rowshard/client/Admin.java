@@ -352,7 +352,8 @@ public interface Admin {
   /**
    * Enables the formats and features of the nodes' release, permanently, and returns once every
    * server uses them. Fails with {@link ErrorCode#INVALID_ARGUMENT}, and changes nothing, while a
-   * node runs an older release or a coordinator is down.
+   * node runs an older release or a coordinator is down. Each call then also moves the HBase
+   * descriptors from before release 0.2.0 into their tables.
    */
   void finalizeUpgrade();
 

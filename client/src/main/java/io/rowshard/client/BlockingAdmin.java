@@ -22,9 +22,11 @@ final class BlockingAdmin implements Admin {
   private static final int PROGRESS_INTERVAL_SECONDS = 2;
 
   private final AsyncAdmin admin;
+  private final SchemaMigration schemaMigration;
 
-  BlockingAdmin(AsyncAdmin admin) {
+  BlockingAdmin(AsyncAdmin admin, SchemaMigration schemaMigration) {
     this.admin = admin;
+    this.schemaMigration = schemaMigration;
   }
 
   @Override
@@ -308,6 +310,7 @@ final class BlockingAdmin implements Admin {
   @Override
   public void finalizeUpgrade() {
     Blocking.await(admin.finalizeUpgrade());
+    schemaMigration.migrateSchemas();
   }
 
   @Override

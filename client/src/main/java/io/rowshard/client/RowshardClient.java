@@ -73,7 +73,7 @@ public final class RowshardClient implements AutoCloseable {
             });
     restartListener = core::restart;
     writes = new BlockingWrites(core, dispatcher, config.getDeliveryTimeout());
-    admin = new BlockingAdmin(core.getAdmin());
+    admin = new BlockingAdmin(core.getAdmin(), new SchemaMigration(this));
     resources.addClient(core);
     loop.addRestartListener(restartListener);
   }

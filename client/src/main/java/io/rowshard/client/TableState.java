@@ -8,6 +8,7 @@ package io.rowshard.client;
  * @param originName the name of the first table in a restored table's chain of restores, and
  *     otherwise the table's own
  * @param originTableId that table's ID, or 0 if an earlier release made a snapshot in the chain
+ * @param originIdLimit if not 0, an unknown {@code originTableId} is below this
  */
 @SuppressWarnings("ArrayRecordComponent") // Each read returns its own copy.
 public record TableState(
@@ -15,4 +16,5 @@ public record TableState(
     long version,
     byte[] schema,
     String originName,
-    int originTableId) {}
+    int originTableId,
+    int originIdLimit) {}

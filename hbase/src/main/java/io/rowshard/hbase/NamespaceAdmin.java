@@ -5,6 +5,7 @@ import io.rowshard.client.Delete;
 import io.rowshard.client.Put;
 import io.rowshard.client.RowScanner;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.SchemaRow;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.SchemaAdmin.EncodedSchema;
+import io.rowshard.client.SchemaRow;
 import io.rowshard.client.TableState;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -227,11 +228,11 @@ final class Schemas {
     return fetchRow(state.originName())
         .thenApply(
             row -> {
-              if (!reusesSchemaRow && state.originTableId() == tableId) {
+              if (!reusesSchemaRow) {
                 // An identity without a write grant leaves this to the next one that has it.
-                var unused = row.encodeMigration(tableId).map(client::tryWrite);
+                var unused = row.encodeMigration(state).map(client::tryWrite);
               }
-              return new SchemaRecord(row.decodeSchema(name, tableId, state.originTableId()));
+              return SchemaRecord.parseRecord(name, row.decodeSchema(state));
             });
   }
 
@@ -253,6 +254,6 @@ final class Schemas {
                 Failures.toIoException(failure) instanceof TableNotFoundException
                     ? completedFuture(Optional.empty())
                     : CompletableFuture.failedFuture(failure))
-        .thenApply(row -> new SchemaRow(name, row));
+        .thenApply(SchemaRow::new);
   }
 }

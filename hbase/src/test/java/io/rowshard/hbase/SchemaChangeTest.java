@@ -3,6 +3,7 @@ package io.rowshard.hbase;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.rowshard.cli.LocalCluster;
@@ -12,6 +13,7 @@ import io.rowshard.client.FlushException;
 import io.rowshard.client.Permission;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.SchemaAdmin.EncodedSchema;
+import io.rowshard.client.SchemaRow;
 import io.rowshard.client.TableDescription;
 import io.rowshard.client.TableState;
 import io.rowshard.hbase.Schemas.TableVersion;
@@ -63,6 +65,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Schema changes that fail, are interrupted or run concurrently, and schemas after a restore. */
 @NeedsHBaseRuntime
@@ -363,13 +367,33 @@ final class SchemaChangeTest {
   void version2TableOfAnotherClusterTakesTheLatestDescriptorOfItsName() throws IOException {
     TableName name = TableName.valueOf("foreign");
     createVersion2Table(name, FAMILY);
-    var row = new SchemaRow("foreign", client.get(SchemaRow.TABLE, name.getName()));
+    var row = new SchemaRow(client.get(SchemaRow.TABLE, name.getName()));
+    var description = schemas.loadTable(name).state().description();
+    var unlisted =
+        new TableDescription(
+            1_000_000, description.name(), description.options(), description.grants());
 
-    assertThat(row.decodeSchema(name, 1_000_000, 2_000_000).descriptor())
-        .isEqualTo(createDescriptor(name, FAMILY));
-    assertThat(row.decodeSchema(name, 1_000_000, 1_000_000).descriptor())
+    assertThat(
+            row.decodeSchema(new TableState(unlisted, 1, new byte[0], "foreign", 2_000_000, 0))
+                .descriptor())
+        .isEqualTo(TableDescriptorBuilder.toByteArray(createDescriptor(name, FAMILY)));
+    assertThat(
+            row.decodeSchema(new TableState(unlisted, 1, new byte[0], "foreign", 1_000_000, 0))
+                .descriptor())
         .as("of a table that was not restored")
-        .isNull();
+        .isEmpty();
+  }
+
+  /** A standby gets only the table's own schema. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void restoredVersion2TableHasItsOwnSchema() throws IOException {
+    TableName copy = TableName.valueOf("unmigrated");
+    restoreVersion2Table(copy);
+
+    assertThat(admin.getDescriptor(copy)).isEqualTo(createDescriptor(copy, FAMILY));
+    byte[] schema = schemas.loadTable(copy).state().schema();
+    assertSoftly(softly -> softly.assertThat(schema).isNotEmpty());
   }
 
   @Test
@@ -650,6 +674,7 @@ final class SchemaChangeTest {
 
   private static void saveVersion2Descriptor(TableDescriptor descriptor, int tableId)
       throws IOException {
+    schemas.createSchemaTable(); // Another test may have dropped it.
     schemas.saveRow(
         new io.rowshard.client.Put(SchemaRow.TABLE, descriptor.getTableName().getName())
             .add("descriptor@" + tableId, TableDescriptorBuilder.toByteArray(descriptor)));

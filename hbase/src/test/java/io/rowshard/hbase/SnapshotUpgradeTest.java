@@ -22,6 +22,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.rowshard.cli.LocalCluster;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.SchemaRow;
 import io.rowshard.client.SnapshotDescription;
 import io.rowshard.client.WriteResult;
 import java.io.IOException;
@@ -32,6 +33,7 @@ import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotEnabledException;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.RegionInfo;
@@ -39,6 +41,8 @@ import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.regionserver.NoSuchColumnFamilyException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,8 +65,7 @@ final class SnapshotUpgradeTest {
 
   @Test
   void opensEverySchemaRowAndSnapshot() throws IOException {
-    try (LocalCluster cluster =
-        LocalCluster.builder(directory).serverCount(4).basePort(BASE_PORT).build()) {
+    try (LocalCluster cluster = buildUpgradedCluster()) {
       cluster.start();
       try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers());
           Connection connection = openConnection(cluster.getBootstrapServers())) {
@@ -71,6 +74,64 @@ final class SnapshotUpgradeTest {
         client.admin().waitUntilReplicated();
       }
     }
+  }
+
+  @Test
+  void restoredTableIgnoresALaterTableOfItsSourcesName() throws IOException {
+    try (LocalCluster cluster = buildUpgradedCluster()) {
+      cluster.start();
+      String servers = cluster.getBootstrapServers();
+      try (RowshardClient client = RowshardClient.connect(servers);
+          Connection connection = openConnection(servers)) {
+        String source = ENABLED_TABLE.toString();
+        client.admin().dropTable(source);
+        client.admin().createTable(source, List.of());
+        int laterId =
+            client.getSchemaAdmin().findTable(source).join().orElseThrow().description().id();
+        TableDescriptor later =
+            TableDescriptorBuilder.newBuilder(ENABLED_TABLE)
+                .setColumnFamily(ColumnFamilyDescriptorBuilder.of("later"))
+                .build();
+        client
+            .write(
+                new io.rowshard.client.Put(SchemaRow.TABLE, toBytes(source))
+                    .add("descriptor@" + laterId, TableDescriptorBuilder.toByteArray(later)))
+            .join();
+
+        client.admin().restoreSnapshot(getSnapshotName(1), source, "restored");
+        runBackupCommand("restore", directory, "--bootstrap-servers=" + servers, "--suffix=2");
+
+        assertTable(connection, TableName.valueOf("restored"), 1);
+        assertTable(connection, TableName.valueOf(source + "2"), BACKUP_ROUND_COUNT);
+      }
+    }
+  }
+
+  /** A standby and a backup get only what is in a table's own metadata. */
+  @Test
+  void finalizationMovesEverySchemaIntoItsTable() throws IOException {
+    try (LocalCluster cluster = buildUpgradedCluster()) {
+      cluster.start();
+      try (RowshardClient client = RowshardClient.connect(cluster.getBootstrapServers());
+          Connection connection = openConnection(cluster.getBootstrapServers())) {
+        client.admin().createTable("native", List.of());
+        client.admin().waitUntilReplicated();
+        client.admin().restoreSnapshot(getSnapshotName(1), ENABLED_TABLE.toString(), "restored");
+        client.admin().finalizeUpgrade();
+
+        client.admin().dropTable(SchemaRow.TABLE);
+
+        assertTable(connection, ENABLED_TABLE, ROUND_COUNT);
+        assertTable(connection, TableName.valueOf("restored"), 1);
+        assertThat(connection.getAdmin().isTableDisabled(DISABLED_TABLE)).isTrue();
+        assertThat(client.getSchemaAdmin().findTable("native").join().orElseThrow().schema())
+            .isEmpty();
+      }
+    }
+  }
+
+  private LocalCluster buildUpgradedCluster() throws IOException {
+    return LocalCluster.builder(directory).serverCount(4).basePort(BASE_PORT).build();
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.cluster.LossBounds;
 import io.rowshard.protocol.cluster.RangeHeap;
+import io.rowshard.protocol.cluster.TableOrigins;
 import io.rowshard.protocol.proto.BackupCommand;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
@@ -113,7 +114,10 @@ final class BackupCommands {
       snapshotId = snapshotId == 0 ? tableId : snapshotId;
       metadata.putTable(
           TableRecord.newBuilder()
-              .setTable(table.toBuilder().setTableId(tableId).setSnapshotId(snapshotId))
+              .setTable(
+                  TableOrigins.recordOriginIdLimit(table)
+                      .setTableId(tableId)
+                      .setSnapshotId(snapshotId))
               .setCreationToken(token)
               .setSnapshot(
                   SnapshotMembership.newBuilder().setSnapshotName(command.getSnapshotName())));

@@ -36,9 +36,23 @@ public final class TableOrigins {
         .setOriginDeclared(true);
   }
 
-  /** Returns a copy of {@code table} with another name and the same origin. */
+  /**
+   * Returns a copy of a snapshot's {@code table} that can take another ID. If its origin's ID is
+   * unknown, its own still tells the origin from the later tables of that name.
+   */
+  public static TableInfo.Builder recordOriginIdLimit(TableInfo table) {
+    boolean isFirstSnapshot =
+        table.getExpiryPausesList().stream().filter(pause -> !pause.getClockStep()).count() == 1;
+    return table.getOriginTableId() == 0 && table.getOriginIdLimit() == 0 && isFirstSnapshot
+        ? table.toBuilder().setOriginIdLimit(table.getTableId())
+        : table.toBuilder();
+  }
+
+  /** Returns a copy of a snapshot's {@code table} with another name and the same origin. */
   public static TableInfo.Builder renameTable(TableInfo table, String name) {
     String originName = getOriginName(table);
-    return table.toBuilder().setName(name).setOriginName(originName.equals(name) ? "" : originName);
+    return recordOriginIdLimit(table)
+        .setName(name)
+        .setOriginName(originName.equals(name) ? "" : originName);
   }
 }

@@ -261,7 +261,8 @@ public interface AsyncTableCommands {
                     info.getMapVersion(),
                     info.getSchema().toByteArray(),
                     TableOrigins.getOriginName(info),
-                    TableOrigins.getOriginTableId(info)));
+                    TableOrigins.getOriginTableId(info),
+                    info.getOriginIdLimit()));
   }
 
   default CompletableFuture<Void> grant(
