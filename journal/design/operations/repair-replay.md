@@ -18,8 +18,8 @@ A replayed mutation stamps its cells with the time of the acceptance. That marks
 | Key | Cells that it may change | If it meets another |
 |---|---|---|
 | Unknown | Absent, marked, or from before the window | It is refused as before. |
-| Stored within the window | Absent, marked, or older than the key | It skips that cell. |
-| Stored between the window and the acceptance | Marked | It skips that cell. |
+| Stored within the window of a lost run | Absent, marked, or older than the key | It skips that cell. |
+| Otherwise stored between the start of the window and the acceptance | Marked | It skips that cell. |
 
 The second row exists because a merge writes rows and keys to different runs. The third lets a surviving delete remove a restored put. Each execution stores the key anew, so a second replay changes nothing.
 

@@ -3,7 +3,6 @@ package io.rowshard.coordinator.service;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
@@ -374,7 +373,7 @@ final class ReplicationCommands {
       List<Long> lostEventTimesMillis = new ArrayList<>(List.of(getLostEventTimeMillis(source, 0)));
       for (int index = 1; index <= source.getSplitKeysCount(); index++) {
         long eventTimeMillis = getLostEventTimeMillis(source, index);
-        long previousMillis = Iterables.getLast(lostEventTimesMillis);
+        long previousMillis = lostEventTimesMillis.get(lostEventTimesMillis.size() - 1);
         if (index % stride == 0 || (eventTimeMillis == 0) != (previousMillis == 0)) {
           creation.addSplitKeys(source.getSplitKeys(index - 1));
           lostEventTimesMillis.add(eventTimeMillis);

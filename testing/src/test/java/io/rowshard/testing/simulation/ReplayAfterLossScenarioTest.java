@@ -7,9 +7,11 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
+import io.rowshard.client.RowMutations;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.protocol.ClusterVersion;
@@ -77,6 +79,26 @@ final class ReplayAfterLossScenarioTest {
     checkWindows(primary.client);
     checkReplay(primary.client, TABLE);
     checkReplay(primary.client, restoreSnapshot("copy"));
+  }
+
+  @Test
+  void duplicateRevivesNoDeletedRowAfterTheLossOfASegment() {
+    startSites(ClusterVersion.LATEST);
+    saveEvents(1, Duration.ZERO);
+    for (int index = 0; index < 20; index++) { // 16 groups fill a segment.
+      primary.save(Scenario.createPut("later"));
+    }
+    byte[] row = toBytes("deleted");
+    RowMutations put =
+        new RowMutations(TABLE, row).add(new Put(TABLE, row).add("value", KEY)).idempotencyKey(KEY);
+    primary.save(put);
+    primary.save(new Delete(TABLE, row));
+    loseSegments(primary.cluster, primary.client, events.get(0));
+    assertThat(await(primary.client.get(TABLE, row))).isEmpty();
+
+    assertThat(primary.save(put).isDuplicate()).isTrue();
+
+    assertThat(await(primary.client.get(TABLE, row))).isEmpty();
   }
 
   /** The servers' time lags their clocks, which the events use. */
