@@ -13,22 +13,26 @@ import io.rowshard.client.RowMutations;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
-import io.rowshard.protocol.cluster.ExpiredTimestamps;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A write whose cells may have expired. HBase accepts such cells and never returns them, whereas a
- * server refuses the whole mutation. It is then sent again without the cells below the {@linkplain
- * ExpiredTimestamps discard cutoff} that the server names, so this machine's clock never discards a
- * cell.
+ * server refuses the whole mutation. It is then sent again without the cells below the cutoff that
+ * the server names, so this machine's clock never discards a cell.
  */
 final class ExpiringWrite {
+  /** Matches only a refusal by the table's current time to live. Any other fails the write. */
+  private static final Pattern EXPIRY_REFUSAL =
+      Pattern.compile(
+          "has already expired: the table keeps cells from (\\d+) on, in epoch milliseconds$");
+
   private final Mutation mutation;
   private final boolean mayRetry;
 
@@ -63,12 +67,11 @@ final class ExpiringWrite {
 
   private CompletableFuture<Optional<WriteResult>> handleFailure(
       Throwable failure, Function<Mutation, CompletableFuture<WriteResult>> sender) {
-    OptionalLong cutoffMillis =
-        ExpiredTimestamps.parseDiscardCutoffMillis(String.valueOf(failure.getMessage()));
-    if (!(failure instanceof WriteException exception) || cutoffMillis.isEmpty()) {
+    Matcher refusal = EXPIRY_REFUSAL.matcher(String.valueOf(failure.getMessage()));
+    if (!(failure instanceof WriteException exception) || !refusal.find()) {
       return failedFuture(failure);
     }
-    Mutation remainder = removeExpiredCells(mutation, cutoffMillis.getAsLong());
+    Mutation remainder = removeExpiredCells(mutation, Long.parseLong(refusal.group(1)));
     if (remainder == null) {
       return completedFuture(Optional.empty());
     }

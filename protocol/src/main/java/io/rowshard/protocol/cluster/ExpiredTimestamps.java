@@ -1,22 +1,14 @@
 package io.rowshard.protocol.cluster;
 
 import io.rowshard.protocol.proto.TableInfo;
-import java.util.OptionalLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * The messages that refuse a put for its timestamp. Only a refusal by the table's current time to
  * live names a <em>discard cutoff</em>: omitting the cells below it changes no read. A table also
  * refuses what an earlier time to live has expired, and timestamps of cells that a restore has kept
- * live. Such a put must fail.
+ * live. Such a put must fail. HBase adapters of all releases parse these texts.
  */
 public final class ExpiredTimestamps {
-  /** HBase adapters of all releases parse this text. */
-  private static final Pattern DISCARD_CUTOFF =
-      Pattern.compile(
-          "has already expired: the table keeps cells from (\\d+) on, in epoch milliseconds$");
-
   private ExpiredTimestamps() {}
 
   /**
@@ -30,14 +22,6 @@ public final class ExpiredTimestamps {
             .formatted(timestampMillis, cutoffMillis)
         : "timestamp %d has already expired: since a restore or a change of its time to live, the table accepts timestamps only from %d on, in epoch milliseconds; write older cells to a new table"
             .formatted(timestampMillis, minTimestampMillis);
-  }
-
-  /** Returns the discard cutoff that the message of a failure names, if any. */
-  public static OptionalLong parseDiscardCutoffMillis(String message) {
-    Matcher matcher = DISCARD_CUTOFF.matcher(message);
-    return matcher.find()
-        ? OptionalLong.of(Long.parseLong(matcher.group(1)))
-        : OptionalLong.empty();
   }
 
   /** A cell below the result is older than the time to live, and no live cell is as old. */
