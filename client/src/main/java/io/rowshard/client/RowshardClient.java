@@ -296,7 +296,8 @@ public final class RowshardClient implements AutoCloseable {
    *
    * @throws RowshardException with {@code TIMEOUT} after the delivery timeout, {@code
    *     INVALID_ARGUMENT} unless the table is a primary, or {@code TABLE_NOT_FOUND} if it has been
-   *     dropped or replaced, as by a rejoin, since this client's first such call
+   *     dropped or replaced, as by a rejoin, since this client's first saved write to it, or its
+   *     first such call
    */
   public void waitUntilStandbyApplied(String table) {
     Blocking.await(core.getAdmin().getReplications().waitUntilStandbyApplied(table));
