@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -64,6 +65,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Backups of a table of counters with idempotency keys, and their restores in other clusters. */
 @ForEachSeed
@@ -93,6 +96,48 @@ class BackupScenarioTest {
     awaitWithFaults(createRestoreJob("first", ""));
     verifyTable(TABLE);
     assertThat(scenario.simulation.await(scenario.getAdmin().listSnapshots())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each group of adjacent ranges downloads the shared run again",
+      withExceptions = MultipleFailuresError.class)
+  void restoreCopiesASharedRunOnce() throws IOException {
+    startCluster(4);
+    OpenBugSteps steps = new OpenBugSteps(scenario);
+    List<byte[]> keys = OpenBugSteps.createKeys(16);
+    steps.createTable(TABLE, keys.subList(0, 1));
+    steps.saveRandomRows(TABLE, keys, 2_000);
+    scenario.simulation.await(scenario.getAdmin().flushTable(TABLE));
+    for (byte[] key : keys.subList(1, keys.size())) {
+      scenario.simulation.await(scenario.getAdmin().splitRange(TABLE, key));
+    }
+    List<byte[]> evenKeys = IntStream.range(0, 8).mapToObj(index -> keys.get(2 * index)).toList();
+    for (int pass = 0; pass < 8; pass++) {
+      steps.saveRandomRows(TABLE, evenKeys, 2_000);
+      scenario.simulation.await(scenario.getAdmin().flushTable(TABLE));
+      scenario.simulation.runFor(Duration.ofSeconds(2));
+    }
+    scenario.simulation.await(scenario.getAdmin().createSnapshot("first", List.of(TABLE)));
+    awaitJob(createBackupJob("first"));
+    long sourceBytes = sumDistinctRunBytes();
+
+    startCluster(4);
+    scenario.simulation.runFor(Duration.ofSeconds(30)); // Its clock passes the snapshot's time.
+    awaitJob(createRestoreJob("first", ""));
+
+    long restoredBytes = sumDistinctRunBytes();
+    assertThat(restoredBytes).isGreaterThan(keys.size() * 2_000L);
+    assertSoftly(softly -> softly.assertThat(restoredBytes).isLessThan(2 * sourceBytes));
+  }
+
+  private long sumDistinctRunBytes() {
+    Set<Long> fileIds = new HashSet<>();
+    return scenario.cluster.getMetadata().getRanges().stream()
+        .flatMap(range -> Manifests.listRunFiles(range.getManifest()).stream())
+        .filter(file -> fileIds.add(file.getFileId()))
+        .mapToLong(FileInfo::getLength)
+        .sum();
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.client.Admin;
 import io.rowshard.client.ErrorCode;
@@ -19,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Cursors at the bounds of a stream's history. Durations are virtual. */
 @ForEachSeed
@@ -80,6 +84,31 @@ class ChangeCursorScenarioTest {
       assertThat(reader.catchUp().foldRows().values()).containsExactly(scenario.readRow());
     }
     assertThat(survivor.catchUp().listValues()).containsExactly("kept", "rewritten");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The copies know the term and the tick of the cursor",
+      withExceptions = MultipleFailuresError.class)
+  void rollbackExpiresACursorFromTheTickOfTheCopy() {
+    simulation.await(enableStream(Duration.ofHours(1)));
+    ScenarioReader reader = new ScenarioReader(scenario, StartPosition.LATEST).catchUp();
+    long position = reader.cursor.getSpans(0).getPosition();
+    // An idle cursor advances with the tick, so the next tick is then about a second away.
+    while (reader.catchUp().cursor.getSpans(0).getPosition() == position) {
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    Runnable rollback = scenario.cluster.prepareRollback();
+    scenario.save(createPut("lost"));
+    reader.pollOnce(Duration.ofSeconds(1));
+    assertThat(reader.listValues()).containsExactly("lost");
+    rollback.run();
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(scenario.readText("value")).isEqualTo("first");
+
+    Throwable failure = catchThrowable(reader::catchUp);
+
+    assertSoftly(softly -> softly.assertThat(String.valueOf(failure)).contains("rolled back"));
   }
 
   @Test
