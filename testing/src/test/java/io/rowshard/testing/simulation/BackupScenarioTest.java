@@ -112,19 +112,22 @@ class BackupScenarioTest {
     for (byte[] key : keys.subList(1, keys.size())) {
       scenario.simulation.await(scenario.getAdmin().splitRange(TABLE, key));
     }
-    List<byte[]> evenKeys = IntStream.range(0, 8).mapToObj(index -> keys.get(2 * index)).toList();
-    for (int pass = 0; pass < 8; pass++) {
-      steps.saveRandomRows(TABLE, evenKeys, 2_000);
-      scenario.simulation.await(scenario.getAdmin().flushTable(TABLE));
-      scenario.simulation.runFor(Duration.ofSeconds(2));
-    }
     scenario.simulation.await(scenario.getAdmin().createSnapshot("first", List.of(TABLE)));
     awaitJob(createBackupJob("first"));
     long sourceBytes = sumDistinctRunBytes();
 
     startCluster(4);
     scenario.simulation.runFor(Duration.ofSeconds(30)); // Its clock passes the snapshot's time.
-    awaitJob(createRestoreJob("first", ""));
+    // Every second range has no run, as after the deletion of its row and a compaction.
+    BackupManifest.Builder manifest = openRepository().readManifest("first").toBuilder();
+    manifest.getRangesBuilderList().stream()
+        .filter(range -> !range.getStartKey().isEmpty() && range.getStartKey().byteAt(5) % 2 == 1)
+        .forEach(range -> range.setManifest(Manifests.createManifest(List.of())));
+    awaitJob(
+        new RestoreJob(
+            connect(scenario.observerProcess),
+            getLocation(),
+            RestoreJob.selectTables(manifest.build(), List.of(), "")));
 
     long restoredBytes = sumDistinctRunBytes();
     assertThat(restoredBytes).isGreaterThan(keys.size() * 2_000L);
