@@ -20,7 +20,7 @@ After a restart of all nodes, nothing distinguishes wrong clocks from an outage.
 - `HeartbeatResponse`, `ClusterTime`, `ReadClockResponse` and `ClockStatus` have new fields.
 
 **Limit.** If all servers and the active coordinator restart with most clocks ahead, timestamps take that time, since a true outage requires it. New ones [follow the correction](../../design/storage/cell-timestamps.md#after-a-correction-of-the-clocks).
-Floors [mostly do not](../open/corrected-clocks-block-writes.md).
+Floors [mostly do not](corrected-clocks-block-writes.md).
 
 **Tests.** `ClockStepScenarioTest`. Tests that moved the cluster time with a forward step now use a setback and its end. The two scenarios that detect a faulty vote
 now use fast clocks, whose small steps only the vote can reject.

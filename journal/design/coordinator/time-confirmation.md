@@ -13,7 +13,7 @@ After all nodes have stopped, a long outage and fast clocks look identical. The 
 | Question | Option | Outcome |
 |---|---|---|
 | Who decides | A rate limit, or trusting the clocks | Each gives a wrong answer in one of the two histories. |
-| | An operator, with `confirm-time` | Chosen. A gap of up to 15 minutes still needs none, unless a rejected step is stored. |
+| | An operator, with `confirm-time` | Chosen. A short gap still needs none, unless a rejected step is stored. A fixed 15 minutes [exceeded whole lifetimes](../../bugs/time/fast-clocks-at-restart-expire-rows.md), so it is now at most a sixteenth of any time to live. |
 | Requests until then | Keep all ranges closed | Stops ingest after every long outage. |
 | | Hide the disputed cells | An increment would overwrite a counter that may be live. |
 | | Fail only requests that touch such a cell | Chosen. The check for overdue cells already found them. |
@@ -48,7 +48,7 @@ The other six each have one reader that no other value can serve: the two bounds
 ## What remains
 
 - A running cluster cannot distinguish a correction from a wrong step. It keeps the measured time, and reports the step.
-- Clocks under 15 minutes ahead at a restart of all nodes look like a short outage.
+- Clocks that are ahead by less than the accepted gap at a restart of all nodes look like a short outage.
 - Only the term that has rejected a step can see its reversal. After a restart, the remaining gap may be the outage or a part of the step, so the operator decides with `--discard-step`.
 - A purge can still [wait for a deadline](../../bugs/open/purge-hangs-after-clock-correction.md) that fast clocks have set.
 

@@ -10,8 +10,9 @@ public enum RestoreOption {
 
   /**
    * Accepts a snapshot whose time is over 5 s ahead of the cluster's. Until the cluster reaches
-   * that time, the new table treats it as the present: a current event time can fail with {@link
-   * ErrorCode#KEY_EXPIRED}, and a put with a current timestamp can fail or have no effect.
+   * that time, the new table treats it as the present: a put with an earlier timestamp fails with
+   * {@link ErrorCode#TIME_UNCONFIRMED}, and so does a current event whose key may have expired by
+   * then.
    */
   ALLOW_FUTURE_SNAPSHOT
 }

@@ -49,6 +49,10 @@ public enum Feature {
   QUOTAS(ClusterVersion.V2),
   /** Manifests, tables and loss bounds record the times that bound a loss. */
   LOSS_TIMES(ClusterVersion.V3),
+  /** A standby stores how its primary's expiry time differs from its own. */
+  SOURCE_LAG(ClusterVersion.V3),
+  /** An expiry pause can exclude the cells from before its start. */
+  STANDSTILL_PAUSES(ClusterVersion.V3),
   /** A table has a role in a pair of clusters, and a standby's redo records hold pages. */
   REPLICATION(ClusterVersion.V2),
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.rowshard.protocol.cluster.ChangeFile;
+import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.ChangeManifest;
 import io.rowshard.protocol.proto.ChangeSpan;
 import io.rowshard.protocol.proto.ChangeStream;
@@ -114,7 +115,15 @@ final class RangeChanges implements ChangeSource {
   }
 
   private boolean isOlderThan(long timeMillis, long ageMillis) {
-    return timeMillis + ageMillis < state.engine.clock().getExpiryTimeMillis();
+    return timeMillis
+        < TableExpiry.computeChangeCutoffMillis(
+            state.clock.getTable(), state.engine.clock().getExpiryTimeMillis(), ageMillis);
+  }
+
+  /** Unlike the cluster time, this stays at or above the expiry time after a setback. */
+  private long readCellMillis() {
+    state.clock.readMillis();
+    return state.clock.getCellMillis();
   }
 
   @Override
@@ -224,8 +233,7 @@ final class RangeChanges implements ChangeSource {
       return;
     }
     EventLoop loop = state.engine.loop();
-    ChangeFiles.Job job =
-        changeFiles.writeJournal(journal, state.engine.clock().getTimeMillis(), writeClass);
+    ChangeFiles.Job job = changeFiles.writeJournal(journal, readCellMillis(), writeClass);
     flushJob = job;
     loop.observe(
         job.getResult(),
@@ -302,7 +310,10 @@ final class RangeChanges implements ChangeSource {
 
   /** A file from a period of wrong clocks would otherwise stay until their time. */
   private void limitFileTimes() {
-    long nowMillis = state.engine.clock().getTimeMillis();
+    if (files.isEmpty()) {
+      return;
+    }
+    long nowMillis = readCellMillis();
     if (files.stream()
         .anyMatch(file -> file.timeMillis() > nowMillis + RangeClock.MAX_RAISE_MILLIS)) {
       files =

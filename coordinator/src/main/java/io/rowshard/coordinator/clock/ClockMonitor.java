@@ -217,7 +217,7 @@ public final class ClockMonitor {
    * Returns the median of the running servers' cluster times, or 0. These derive from an earlier
    * majority, so a restarted server can serve its ranges while there is none.
    */
-  private long findInheritedMillis() {
+  long findInheritedMillis() {
     long[] timesMillis =
         streamLearnedMillis(ReadClockResponse::getClusterTimeMillis).sorted().toArray();
     return timesMillis.length == 0 ? 0 : timesMillis[timesMillis.length / 2];
@@ -274,7 +274,7 @@ public final class ClockMonitor {
   }
 
   /** See {@link ClockStepDetector#getMeasuredMillis}. */
-  long getMeasuredMillis() {
+  public long getMeasuredMillis() {
     return stepDetector.getMeasuredMillis();
   }
 

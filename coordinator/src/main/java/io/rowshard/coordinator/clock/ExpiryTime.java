@@ -7,6 +7,7 @@ import io.rowshard.coordinator.clock.ClockVote.Interval;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
+import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.cluster.ExtrapolatedTime;
 import io.rowshard.protocol.cluster.TableExpiry;
@@ -15,9 +16,11 @@ import io.rowshard.protocol.proto.ClockStatus;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.ExpiryPause;
 import io.rowshard.protocol.proto.HeartbeatResponse;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.EventLoop;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +38,11 @@ import org.slf4j.LoggerFactory;
 public final class ExpiryTime {
   private static final Logger LOG = LoggerFactory.getLogger(ExpiryTime.class);
 
-  /**
-   * A gap up to this length is closed at once, so that an ordinary restart needs no confirmation.
-   * It is thus also the most lifetime that a restart with wrong clocks can remove.
-   */
+  /** A longer gap always needs a confirmation. An ordinary restart needs none. */
   static final long MAX_RESTART_GAP_MILLIS = MINUTES.toMillis(15);
+
+  /** A restart with wrong clocks removes at most one part in this many of any lifetime. */
+  private static final int LIFETIME_DIVISOR = 16;
 
   /** A server whose map is older than this many steps receives none. */
   private static final int MAX_RECENT_STEP_COUNT = 32;
@@ -116,9 +119,15 @@ public final class ExpiryTime {
       }
     } else if (hasTables || target.isSet()) {
       advanceLimit(time, serverLimitMillis, hasTables);
+      if (isCommittingConfirmation) {
+        return;
+      }
     }
     if (mayAdvance) {
       updateTarget(time, serverLimitMillis, hasTables);
+    }
+    if (!isVersion1()) {
+      excludeTimestampLag();
     }
     commitStep(target.getMillis());
     if (target.isSet()) {
@@ -137,12 +146,66 @@ public final class ExpiryTime {
 
   private void advanceLimit(ClusterTime time, long serverLimitMillis, boolean hasTables) {
     limit.advanceTo(Math.max(target.getMillis(), serverLimitMillis));
+    long nowMillis = time.getEarliestMillis();
+    long gapMillis = TimeGap.computeLengthMillis(nowMillis, limit.getMillis());
+    if (!hasTables || gapMillis == 0) {
+      limit.advanceTo(nowMillis);
+    } else if (gapMillis <= computeMaxGapMillis()) {
+      acceptGap(nowMillis, gapMillis);
+    }
+  }
+
+  /** Returns the longest gap that needs no confirmation. */
+  private long computeMaxGapMillis() {
     // After a rejected step, even a short gap may be that step, which must not age any data.
-    long maxGapMillis = metadata.getRejectedStepMillis() == 0 ? MAX_RESTART_GAP_MILLIS : 0;
-    if (!hasTables
-        || TimeGap.computeLengthMillis(time.getEarliestMillis(), limit.getMillis())
-            <= maxGapMillis) {
-      limit.advanceTo(time.getEarliestMillis());
+    return metadata.getRejectedStepMillis() != 0
+        ? 0
+        : metadata.getTables().stream()
+            .mapToLong(table -> table.getInfo().getOptions().getTimeToLiveMillis())
+            .filter(timeToLiveMillis -> timeToLiveMillis > 0)
+            .map(timeToLiveMillis -> timeToLiveMillis / LIFETIME_DIVISOR)
+            .reduce(MAX_RESTART_GAP_MILLIS, Math::min);
+  }
+
+  /** Keys and changes may stay longer, so a short retention needs a pause and no operator. */
+  private void acceptGap(long nowMillis, long gapMillis) {
+    List<Table> pausedTables =
+        metadata.getTables().stream()
+            .filter(table -> findMinRetentionMillis(table.getInfo()) / LIFETIME_DIVISOR < gapMillis)
+            .toList();
+    if (pausedTables.isEmpty()) {
+      limit.advanceTo(nowMillis);
+    } else {
+      ClockStepPauses.addPauses(
+          metadata, pausedTables, nowMillis - gapMillis, nowMillis, ClockStepPauses.OUTAGE);
+      crossGap(nowMillis);
+    }
+  }
+
+  private static long findMinRetentionMillis(TableInfo table) {
+    return Math.min(
+        TableExpiry.getKeyRetentionMillis(table),
+        table.hasChangeStream() ? table.getChangeStream().getRetentionMillis() : Long.MAX_VALUE);
+  }
+
+  /**
+   * Clocks that return from a setback stay below the measured time, so their step is not rejected.
+   * The servers' timestamps have lagged by that step, which must not age the entries.
+   */
+  private void excludeTimestampLag() {
+    long serverMillis = clocks.findInheritedMillis();
+    long timestampMillis = Math.max(serverMillis, metadata.getExpiryTimeMillis());
+    long timeMillis = target.getMillis();
+    if (serverMillis != 0 && TimeGap.computeLengthMillis(timeMillis, timestampMillis) != 0) {
+      boolean isStandstill =
+          serverMillis < timestampMillis
+              && metadata.getClusterVersion().isEnabled(Feature.STANDSTILL_PAUSES);
+      ClockStepPauses.addPauses(
+          metadata,
+          metadata.getTables(),
+          timestampMillis,
+          timeMillis,
+          ExpiryPause.newBuilder().setStandstill(isStandstill).build());
     }
   }
 
@@ -202,11 +265,24 @@ public final class ExpiryTime {
 
   /** Returns the status of the clocks, with the gap that needs a confirmation. */
   public ClockStatus getStatus() {
-    return clocks.getStatus().toBuilder()
-        .setUnconfirmedGapMillis(getGapMillis())
-        .setStoredStepMillis(metadata.getRejectedStepMillis())
-        .setVotedMillis(clocks.findVotedMillis())
-        .build();
+    ClockStatus.Builder status =
+        clocks.getStatus().toBuilder()
+            .setUnconfirmedGapMillis(getGapMillis())
+            .setStoredStepMillis(metadata.getRejectedStepMillis())
+            .setVotedMillis(clocks.findVotedMillis());
+    if (isVersion1()) {
+      status.setCatchUpMillis(
+          TimeGap.computeLengthMillis(votedMillis, metadata.getExpiryTimeMillis()));
+    }
+    for (Table table : metadata.getTables()) {
+      long leadMillis =
+          TableExpiry.computeSnapshotLeadMillis(
+              table.getInfo(), votedMillis, metadata.getExpiryTimeMillis());
+      if (leadMillis > status.getSnapshotLeadMillis()) {
+        status.setSnapshotLeadMillis(leadMillis).setLeadingTableName(table.getInfo().getName());
+      }
+    }
+    return status.build();
   }
 
   /**
@@ -251,22 +327,29 @@ public final class ExpiryTime {
         currentStepMillis == 0 && metadata.getStepEndExpiryMillis() != 0
             ? metadata.getStepEndExpiryMillis() + timeMillis - startMillis
             : 0;
+    ClockStepPauses.ageSnapshots(metadata, timeMillis - startMillis, stepStartMillis - startMillis);
     ClockStepPauses.addPauses(
-        metadata, startMillis, stepStartMillis, ExpiryPause.newBuilder().setKeysOnly(true).build());
+        metadata, metadata.getTables(), startMillis, stepStartMillis, ClockStepPauses.OUTAGE);
     ClockStepPauses.addPauses(
         metadata,
+        metadata.getTables(),
         stepStartMillis,
         timeMillis,
         ExpiryPause.newBuilder().setStepEndMillis(stepEndMillis).build());
     earlierStepMillis = 0;
     metadata.setRejectedStepMillis(0);
     metadata.setStepEndExpiryMillis(0);
-    target.setMillis(timeMillis);
-    commitStep(timeMillis);
     LOG.info(
         "Confirming a gap in the cluster time: gap_ms={} rejected_step_ms={}",
         timeMillis - startMillis,
         timeMillis - stepStartMillis);
+    crossGap(timeMillis);
+  }
+
+  /** Commits {@code timeMillis} with the pauses that precede it in this batch. */
+  private void crossGap(long timeMillis) {
+    target.setMillis(timeMillis);
+    commitStep(timeMillis);
     // If servers learned the limit first, the next term could advance to it without the pauses.
     isCommittingConfirmation = true;
     committer.runAfterCommit(

@@ -56,7 +56,11 @@ final class Version1CatchUp {
     // A shorter gap contains no step: the clocks have returned to the measured time.
     if (lengthMillis > TimeGap.MAX_ERROR_MILLIS) {
       ClockStepPauses.addPauses(
-          metadata, nowMillis - lengthMillis, nowMillis, ExpiryPause.getDefaultInstance());
+          metadata,
+          metadata.getTables(),
+          nowMillis - lengthMillis,
+          nowMillis,
+          ExpiryPause.getDefaultInstance());
     }
     metadata.setRejectedStepMillis(0);
     return true;

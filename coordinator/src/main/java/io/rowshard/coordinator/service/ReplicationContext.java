@@ -7,11 +7,14 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.rowshard.coordinator.clock.ClockMonitor;
 import io.rowshard.coordinator.clock.ExpiryTime;
+import io.rowshard.coordinator.clock.SourceLag;
 import io.rowshard.coordinator.metadata.GroupCommitter;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.replica.ReplicaService;
 import io.rowshard.protocol.Limits;
+import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.ChangeStream;
 import io.rowshard.protocol.proto.ClusterTime;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -42,6 +45,15 @@ record ReplicationContext(
     return ExpiryTime.isPrecise(time)
         ? time.getEarliestMillis()
         : Math.max(time.getEarliestMillis(), metadata.getExpiryTimeMillis());
+  }
+
+  /** Returns the entry of {@code table} for the moment at which it starts to take writes. */
+  TableInfo adoptSourceCutoffs(Table table) {
+    TableInfo info = table.getInfo();
+    return ReplicationRoles.isStandby(info)
+        ? SourceLag.adoptCutoffs(
+            info, table.record.getStandby(), metadata.getExpiryTimeMillis(), getTimeMillis())
+        : info;
   }
 
   List<Server> listActiveServers() {

@@ -69,6 +69,11 @@ final class ReplicationLink {
   /** How far the peer's time was behind this cluster's at the last report, or 0 if it was not. */
   private long peerSetbackMillis;
 
+  /** How far the measured time is ahead of the watermarks' clock. An unknown lead counts as age. */
+  private long measuredLeadMillis;
+
+  private long lastWatermarkMillis;
+
   /** The peer's last report, if that was from a fenced table of an earlier generation. */
   private @Nullable ReplicationReport fencedReport;
 
@@ -100,6 +105,7 @@ final class ReplicationLink {
     purges = new StandbyPurges(context, table);
     mirror = new SourceMirror(context, table);
     evidence = new StandbyEvidence(metadata, table);
+    lastWatermarkMillis = table.record.getStandby().getWatermarkMillis();
     role = getReplication().getRole();
     roleStartNanos = context.loop().getMonotonicNanos();
   }
@@ -152,6 +158,7 @@ final class ReplicationLink {
     if (ReplicationRoles.isStandby(table.getInfo())) {
       advanceStandby();
     }
+    updateMeasuredLead();
   }
 
   private void readPeer() {
@@ -355,7 +362,8 @@ final class ReplicationLink {
       }
     }
     metadata.putTable(
-        createRecord(table.getInfo().toBuilder().clearReplication().build()).clearStandby());
+        createRecord(context.adoptSourceCutoffs(table).toBuilder().clearReplication().build())
+            .clearStandby());
     return null;
   }
 
@@ -454,7 +462,8 @@ final class ReplicationLink {
 
   private void finishPromotion() {
     TableInfo.Builder info =
-        table.getInfo().toBuilder().setChangeStream(context.requireStream(table.getInfo()));
+        context.adoptSourceCutoffs(table).toBuilder()
+            .setChangeStream(context.requireStream(table.getInfo()));
     Replication.Builder next =
         info.getReplicationBuilder()
             .setRole(Role.PRIMARY)
@@ -512,6 +521,24 @@ final class ReplicationLink {
   /** Watermarks follow the earlier of both clusters' times, so their age does too. */
   private long computeLagMillis(long watermarkMillis) {
     return Math.max(0, context.getTimeMillis() - peerSetbackMillis - watermarkMillis);
+  }
+
+  /** Relates the measured time to the watermarks whenever these rise. */
+  private void updateMeasuredLead() {
+    long watermarkMillis = table.record.getStandby().getWatermarkMillis();
+    if (watermarkMillis > lastWatermarkMillis) {
+      measuredLeadMillis = readMeasuredMillis() - context.getTimeMillis() + peerSetbackMillis;
+    }
+    lastWatermarkMillis = watermarkMillis;
+  }
+
+  /** Unlike the cluster time, this does not follow a setback of the clocks. */
+  private long readMeasuredMillis() {
+    return Math.max(context.getTimeMillis(), context.clocks().getMeasuredMillis());
+  }
+
+  private long computeAgeMillis(long watermarkMillis) {
+    return Math.max(0, readMeasuredMillis() - measuredLeadMillis - watermarkMillis);
   }
 
   String getAbortReason() {
@@ -586,6 +613,10 @@ final class ReplicationLink {
   void addToReport(ReplicationReport.Builder report) {
     long watermarkMillis = table.record.getStandby().getWatermarkMillis();
     report.setLagMillis(watermarkMillis == 0 ? 0 : computeLagMillis(watermarkMillis));
+    report
+        .setStoredStepMillis(metadata.getRejectedStepMillis())
+        .setWatermarkAgeMillis(computeAgeMillis(watermarkMillis))
+        .setLossWindowAgeMillis(computeAgeMillis(getReplication().getLossWindowStartMillis()));
     if (ReplicationRoles.isStandby(table.getInfo())) {
       StandbyProgress.Summary summary = progress.summarize();
       // Until its first answer, a range of a new standby is being copied too.

@@ -2,6 +2,7 @@ package io.rowshard.coordinator.service;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import io.rowshard.coordinator.clock.ClockStepPauses;
 import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.Replication;
 import io.rowshard.protocol.proto.Replication.Role;
@@ -124,7 +125,7 @@ final class RoleTransitions {
             .setKeysExpiredBeforeMillis(
                 Math.max(standby.getKeysExpiredBeforeMillis(), source.getKeysExpiredBeforeMillis()))
             .clearExpiryPauses()
-            .addAllExpiryPauses(source.getExpiryPausesList())
+            .addAllExpiryPauses(ClockStepPauses.mirrorPauses(standby, source))
             .setOriginName(source.getOriginName())
             .setOriginDeclared(source.getOriginDeclared());
     if (source.hasMinTimestampMillis()) {

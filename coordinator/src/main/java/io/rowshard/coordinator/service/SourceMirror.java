@@ -2,8 +2,10 @@ package io.rowshard.coordinator.service;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.rowshard.coordinator.clock.SourceLag;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Table;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.proto.ReplicationReport;
 import io.rowshard.protocol.proto.StandbyProgressResponse.RangeProgress;
 import io.rowshard.protocol.proto.StandbyRecord;
@@ -83,7 +85,15 @@ final class SourceMirror {
       completeRequest = request;
       completeMillis = Math.min(request.sendMillis, report.getTimeMillis());
     }
-    return RoleTransitions.mirrorOptions(info.build(), report);
+    TableInfo mirrored = RoleTransitions.mirrorOptions(info.build(), report);
+    if (metadata.getClusterVersion().isEnabled(Feature.SOURCE_LAG)) {
+      long elapsedMillis = NANOSECONDS.toMillis(loop.getMonotonicNanos() - request.sendNanos);
+      long expiryTimeMillis = metadata.getExpiryTimeMillis() - elapsedMillis;
+      metadata.putStandbyRecord(
+          table,
+          SourceLag.measureLag(table.record.getStandby(), mirrored, report, expiryTimeMillis));
+    }
+    return mirrored;
   }
 
   private void storePosition(long position, long termId) {

@@ -34,6 +34,17 @@ public final class ClockProblems {
           "the clocks are %s past the confirmed time, so requests for cells that may have expired fail; correct the clocks, or if they are correct, run 'rowshard confirm-time'"
               .formatted(formatMillis(clocks.getUnconfirmedGapMillis())));
     }
+    if (clocks.getCatchUpMillis() > 0) {
+      problems.add(
+          "expiry is %s behind the clocks and catches up in as long, so requests for cells that may have expired time out; correct the clocks, or if they are correct, run 'rowshard upgrade finalize' and 'rowshard confirm-time'"
+              .formatted(formatMillis(clocks.getCatchUpMillis())));
+    }
+    if (clocks.getSnapshotLeadMillis() > 0) {
+      problems.add(
+          "table '%s' was restored from a snapshot that is %s ahead of the cluster time, so it refuses puts with a current timestamp and can refuse current events for that long; correct the clocks, or export it and import it into a new table"
+              .formatted(
+                  clocks.getLeadingTableName(), formatMillis(clocks.getSnapshotLeadMillis())));
+    }
     for (ClockStatus.Skew skew : clocks.getSkewsList()) {
       problems.add(
           "the clock of %s on machine %s is %s %s"

@@ -21,11 +21,20 @@ public final class TableExpiry {
   }
 
   public static long computeKeyCutoffMillis(TableInfo table, long expiryTimeMillis) {
-    long retentionMillis = table.getOptions().getIdempotencyKeyRetentionMillis();
-    long ageMillis = retentionMillis > 0 ? retentionMillis : Limits.DEFAULT_KEY_RETENTION_MILLIS;
     return Math.max(
         table.getKeysExpiredBeforeMillis(),
-        subtractAge(table, expiryTimeMillis, ageMillis, /* isKey= */ true));
+        subtractAge(table, expiryTimeMillis, getKeyRetentionMillis(table), /* isKey= */ true));
+  }
+
+  public static long getKeyRetentionMillis(TableInfo table) {
+    long retentionMillis = table.getOptions().getIdempotencyKeyRetentionMillis();
+    return retentionMillis > 0 ? retentionMillis : Limits.DEFAULT_KEY_RETENTION_MILLIS;
+  }
+
+  /** Returns the time below which a change is older than {@code ageMillis}. It ages like a key. */
+  public static long computeChangeCutoffMillis(
+      TableInfo table, long expiryTimeMillis, long ageMillis) {
+    return subtractAge(table, expiryTimeMillis, ageMillis, /* isKey= */ true);
   }
 
   /**
@@ -110,6 +119,16 @@ public final class TableExpiry {
     return 0;
   }
 
+  /**
+   * Returns how far the snapshot that {@code table} was restored from is ahead of both times of the
+   * cluster, or 0. Its cutoffs and the timestamps of its new cells are ahead by as much.
+   */
+  public static long computeSnapshotLeadMillis(
+      TableInfo table, long clusterMillis, long expiryTimeMillis) {
+    return TimeGap.computeLengthMillis(
+        findSnapshotStartMillis(table), Math.max(clusterMillis, expiryTimeMillis));
+  }
+
   /** Returns the pause that the snapshot of {@code table} started. */
   public static ExpiryPause getSnapshotPause(TableInfo table) {
     return table.getExpiryPauses(table.getExpiryPausesCount() - 1);
@@ -159,7 +178,10 @@ public final class TableExpiry {
       }
       if ((isKey || appliesToCell(pause, cutoffMillis))
           && cutoffMillis < endMillis + pause.getLeadMillis()) {
-        cutoffMillis -= Math.max(0, endMillis - pause.getStartMillis());
+        cutoffMillis =
+            !isKey && pause.getStandstill()
+                ? Math.min(cutoffMillis, pause.getStartMillis())
+                : cutoffMillis - Math.max(0, endMillis - pause.getStartMillis());
       }
     }
     return cutoffMillis;

@@ -29,6 +29,7 @@ public final class ServerClock implements StorageClock {
   /** A cell is treated as live for at most this long after its time to live. */
   private static final long MAX_EXPIRY_DELAY_MILLIS = 2 * TableExpiry.STEP_MILLIS;
 
+  private final EventLoop loop;
   private final TimeEstimate time;
   private final TimestampClock timestamps;
 
@@ -41,12 +42,18 @@ public final class ServerClock implements StorageClock {
   private final ExtrapolatedTime expiryLimit;
 
   private final ExtrapolatedTime extrapolatedExpiryTime;
+
+  /** The local wall clock at the last heartbeat, advanced by the monotonic clock. */
+  private final ExtrapolatedTime expectedWallClock;
+
   private final CompletableFuture<Void> firstMeasurement = new CompletableFuture<>();
   private long expiryTimeMillis;
   private long retentionTimeMillis;
 
   public ServerClock(EventLoop loop, FeatureGate features) {
+    this.loop = loop;
     this.features = features;
+    expectedWallClock = new ExtrapolatedTime(loop);
     time = new TimeEstimate(loop);
     timestamps = new TimestampClock(loop);
     version1MeasuredTime = new ExtrapolatedTime(loop);
@@ -92,6 +99,16 @@ public final class ServerClock implements StorageClock {
         && TimeGap.computeLengthMillis(time.getMillis(), getLatestConfirmedMillis()) != 0;
   }
 
+  /**
+   * Returns whether the local wall clock has stepped forward since the last heartbeat. If that is a
+   * correction, timestamps lag by a step that no coordinator has stored, and after a restart of all
+   * nodes it would count as an outage.
+   */
+  public boolean hasUnreportedStep() {
+    return TimeGap.computeLengthMillis(loop.getWallClockMillis(), expectedWallClock.getMillis())
+        != 0;
+  }
+
   /** Returns the last {@code expiry_limit_millis} of a heartbeat, advanced to the present, or 0. */
   public long getExpiryLimitMillis() {
     return expiryLimit.getMillis();
@@ -116,7 +133,7 @@ public final class ServerClock implements StorageClock {
     long nowMillis = time.getMillis();
     long expectedMillis = extrapolatedExpiryTime.getMillis();
     long dueMillis = nowMillis - MAX_EXPIRY_DELAY_MILLIS;
-    return TimeGap.computeLengthMillis(nowMillis, expectedMillis) == 0 || isVersion1()
+    return TimeGap.computeLengthMillis(nowMillis, expectedMillis) == 0
         ? Math.min(expectedMillis - TableExpiry.STEP_MILLIS, dueMillis)
         : dueMillis;
   }
@@ -137,6 +154,7 @@ public final class ServerClock implements StorageClock {
   }
 
   void applyHeartbeat(HeartbeatResponse response, long roundTripNanos) {
+    expectedWallClock.setMillis(loop.getWallClockMillis());
     advanceExpiryTime(response.getExpiryTimeMillis());
     retentionTimeMillis = Math.max(retentionTimeMillis, response.getRetentionTimeMillis());
     ClusterTime reported = response.getTime();

@@ -28,9 +28,6 @@ public final class SessionMemory {
   /** Spills free one part in this many of the pool beyond what is needed. */
   private static final int SPILL_HEADROOM_DIVISOR = 16;
 
-  /** Below one part in this many of the pool, every table may still double. */
-  private static final int LATE_EXPIRY_DIVISOR = 8;
-
   /** A refused write or split is repeated within this time. */
   private static final long REFUSAL_EXPIRY_MILLIS = 2 * RangeSessions.MIN_RETENTION_MILLIS;
 
@@ -131,11 +128,6 @@ public final class SessionMemory {
     long requiredBytes = sizeBytes + getMaxOutcomeBytes() / 2;
     return !tryRequestSpill(requiredBytes)
         && (isOnlyReload || requiredBytes <= pool.getFreeBytes());
-  }
-
-  /** Returns whether sessions can stay past their deadlines without delaying any write. */
-  public boolean admitsLateExpiry() {
-    return tableBytes + outcomeBytes < pool.getLimitBytes() / LATE_EXPIRY_DIVISOR;
   }
 
   /** Makes the outcomes of a session the last to be evicted, until the claim expires. */

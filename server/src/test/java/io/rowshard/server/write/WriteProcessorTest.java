@@ -149,6 +149,7 @@ final class WriteProcessorTest {
                 table -> 0,
                 () -> 0,
                 () -> false,
+                () -> false,
                 pendingRecords,
                 metrics));
     RpcServer rpc = new RpcServer(server.getNetwork(), 16 << 20);

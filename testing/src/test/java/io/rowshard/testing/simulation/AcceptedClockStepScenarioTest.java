@@ -198,6 +198,7 @@ final class AcceptedClockStepScenarioTest {
     nodes.forEach(Node::kill);
     simulation.runFor(Duration.ofSeconds(10));
     nodes.forEach(Node::start);
+    confirmTime(); // The outage exceeds a sixteenth of the time to live.
 
     assertLifetimeIsExact();
   }

@@ -251,13 +251,16 @@ final class LateExpiryScenarioTest {
       scenario.simulation.await(scenario.getAdmin().restoreSnapshot(target, source, target));
       source = target;
     }
+    byte[] liveKey = Bytes.concat(KEY, KEY);
+    assertThat(scenario.simulation.await(scenario.observer.get(source, liveKey))).isPresent();
     scenario.simulation.runFor(Duration.ofSeconds(60));
     scenario.cluster.getServers().forEach(Node::kill);
     scenario.cluster.getServers().forEach(Node::start);
 
     assertThat(scenario.simulation.await(scenario.observer.get(source, KEY))).isEmpty();
-    assertThat(scenario.simulation.await(scenario.observer.get(source, Bytes.concat(KEY, KEY))))
-        .isPresent();
+    var overdueRead = scenario.observer.get(source, liveKey);
+    assertThatThrownBy(() -> scenario.simulation.await(overdueRead))
+        .hasMessageContaining("past its time to live");
   }
 
   @ParameterizedTest

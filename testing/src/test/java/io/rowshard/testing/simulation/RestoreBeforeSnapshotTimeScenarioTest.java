@@ -12,12 +12,16 @@ import io.rowshard.backup.RestoreJob;
 import io.rowshard.backup.TransferJob;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
+import io.rowshard.client.Mutation;
+import io.rowshard.client.Put;
 import io.rowshard.client.RestoreOption;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.node.http.StatusReport;
 import io.rowshard.protocol.cluster.TimeGap;
 import io.rowshard.protocol.proto.BackupLocation;
+import io.rowshard.protocol.proto.ClusterStatus;
 import io.rowshard.runtime.Address;
 import io.rowshard.simulator.SimulatedProcess;
 import java.io.IOException;
@@ -49,14 +53,30 @@ final class RestoreBeforeSnapshotTimeScenarioTest {
   void replayCountsOnce(@TempDir Path directory) throws IOException {
     long eventMillis = restoreIntoSlowCluster(directory, /* allowsFutureSnapshot= */ true);
     scenario.save(createNewEvent());
-    assertReplaysHaveNoEffect(eventMillis);
+    assertReplaysHaveNoEffect(eventMillis, ErrorCode.TIME_UNCONFIRMED);
 
     List<Node> nodes = scenario.cluster.getNodes();
     nodes.forEach(Node::kill);
     nodes.forEach(Node::start);
     scenario.simulation.runFor(Duration.ofSeconds(10));
     scenario.save(Scenario.createPut("updates the client's estimate of the time"));
-    assertReplaysHaveNoEffect(eventMillis);
+    assertReplaysHaveNoEffect(eventMillis, ErrorCode.KEY_EXPIRED);
+  }
+
+  @Test
+  void currentTimesAreRefusedInsteadOfDropped(@TempDir Path directory) throws IOException {
+    restoreIntoSlowCluster(directory, /* allowsFutureSnapshot= */ true);
+    Put put = new Put(TABLE, Scenario.KEY).add("value", Scenario.KEY);
+    scenario.save(put);
+    long nowMillis = scenario.observerProcess.getWallClockMillis();
+
+    for (Mutation mutation : List.of(createOldEvent(nowMillis), put.timestamp(nowMillis))) {
+      assertThat(scenario.awaitFailure(scenario.client.write(mutation)).getCode())
+          .isEqualTo(ErrorCode.TIME_UNCONFIRMED);
+    }
+    ClusterStatus status = scenario.simulation.await(scenario.getAdmin().getClusterStatus());
+    assertThat(StatusReport.create(status).problems())
+        .anyMatch(problem -> problem.contains("'billing' was restored from a snapshot"));
   }
 
   @Test
@@ -158,9 +178,9 @@ final class RestoreBeforeSnapshotTimeScenarioTest {
     }
   }
 
-  private void assertReplaysHaveNoEffect(long eventMillis) {
+  private void assertReplaysHaveNoEffect(long eventMillis, ErrorCode expectedCode) {
     var replay = scenario.client.write(createOldEvent(eventMillis));
-    assertThat(scenario.awaitFailure(replay).getCode()).isEqualTo(ErrorCode.KEY_EXPIRED);
+    assertThat(scenario.awaitFailure(replay).getCode()).isEqualTo(expectedCode);
     assertThat(scenario.save(createNewEvent()).isDuplicate()).isTrue();
   }
 

@@ -403,10 +403,16 @@ final class TimeConfirmationScenarioTest {
     assertFailsAtOnce(
         admin.confirmTime(/* discardsStep= */ false), ErrorCode.UNSUPPORTED, "upgrade finalize");
 
-    runUntilAge(LIFETIME.dividedBy(2).minusSeconds(5));
-    assertThat(scenario.readRow().getLong("count")).isEqualTo(7);
+    assertThat(fetchProblems()).anyMatch(problem -> problem.contains("upgrade finalize"));
+    runUntilAge(LIFETIME.dividedBy(2).minusSeconds(5).minus(Scenario.DELIVERY_TIMEOUT));
+    assertReadIsOverdue();
     runUntilAge(LIFETIME.dividedBy(2).plusSeconds(10));
     assertThat(simulation.await(client.get(TABLE, KEY))).isEmpty();
+  }
+
+  private void assertReadIsOverdue() {
+    assertThatThrownBy(() -> simulation.await(client.get(TABLE, KEY)))
+        .hasMessageContaining("past its time to live");
   }
 
   @Test
@@ -427,7 +433,9 @@ final class TimeConfirmationScenarioTest {
   @ValueSource(booleans = {false, true})
   void finalizationEndsTheCatchUp(boolean areClocksCorrect) {
     restartWithGap(ClusterVersion.V1);
-    assertThat(scenario.readRow().getLong("count")).isEqualTo(7);
+    CompletableFuture<?> overdueRead = client.get(TABLE, KEY);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(overdueRead).isNotDone();
 
     scenario.finalizeUpgrade();
 

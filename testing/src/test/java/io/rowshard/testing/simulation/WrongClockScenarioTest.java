@@ -305,11 +305,13 @@ final class WrongClockScenarioTest {
   @Test
   void firstReadAfterShortOutageReturnsNoExpiredCell() {
     setTimeToLive(Duration.ofMinutes(7));
+    scenario.simulation.runFor(Duration.ofMinutes(7).minusSeconds(15));
+    assertThat(isRowVisible()).isTrue();
     scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
     scenario
         .cluster
         .getNodes()
-        .forEach(node -> node.getMachine().jumpWallClock(Duration.ofMinutes(8)));
+        .forEach(node -> node.getMachine().jumpWallClock(Duration.ofSeconds(18)));
     scenario.cluster.getNodes().forEach(Node::start);
 
     assertThat(isRowVisible()).isFalse();

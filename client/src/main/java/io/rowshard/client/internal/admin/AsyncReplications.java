@@ -41,6 +41,9 @@ public final class AsyncReplications {
   /** A server holds a request until its next call to the coordinator has ended. */
   private static final long POSITION_WAIT_NANOS = SECONDS.toNanos(3);
 
+  /** Within this difference from the local clock, all clients report the same stored time. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 1_000;
+
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
   private final AsyncAdmin admin;
@@ -275,7 +278,7 @@ public final class AsyncReplications {
     command.getPromoteBuilder().setForce(force);
     return runner.runOperation(
         (force ? "promoteStandby" : "switchOverToStandby") + " of table=" + table,
-        operation -> sendCommand(operation, command, AsyncReplications::convertReport));
+        operation -> sendCommand(operation, command, this::convertReport));
   }
 
   public CompletableFuture<Void> deleteReplication(String table, boolean force) {
@@ -303,7 +306,7 @@ public final class AsyncReplications {
                 response -> operation.complete(converter.apply(response.getReplication()))));
   }
 
-  private static ReplicationStatus convertReport(ReplicationReport report) {
+  private ReplicationStatus convertReport(ReplicationReport report) {
     Replication replication = report.getTable().getReplication();
     Role role =
         switch (replication.getRole()) {
@@ -317,14 +320,17 @@ public final class AsyncReplications {
         role,
         replication.getGeneration(),
         List.copyOf(replication.getPeerAddressesList()),
-        convertTime(report.getStandby().getWatermarkMillis()),
+        convertTime(report.getStandby().getWatermarkMillis(), report.getWatermarkAgeMillis()),
         Duration.ofMillis(report.getLagMillis()),
         report.getCopyingRangeCount(),
-        convertTime(replication.getLossWindowStartMillis()),
+        convertTime(replication.getLossWindowStartMillis(), report.getLossWindowAgeMillis()),
         Optional.of(report.getProblem()).filter(problem -> !problem.isEmpty()));
   }
 
-  private static Optional<Instant> convertTime(long millis) {
-    return millis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(millis));
+  /** If the clocks of both clusters were ahead, only {@code ageMillis} is right. */
+  private Optional<Instant> convertTime(long clusterMillis, long ageMillis) {
+    long localMillis = runner.getWallClockMillis() - ageMillis;
+    long millis = clusterMillis - localMillis > MAX_CLOCK_SKEW_MILLIS ? localMillis : clusterMillis;
+    return clusterMillis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(millis));
   }
 }

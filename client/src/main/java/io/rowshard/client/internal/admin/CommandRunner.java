@@ -124,6 +124,11 @@ final class CommandRunner {
     findTable(operation, "", continuation);
   }
 
+  /** Returns this machine's wall clock, which may be wrong. */
+  long getWallClockMillis() {
+    return context.loop().getWallClockMillis();
+  }
+
   /** Returns a non-zero identifier for the retries of one command. Call it on the event loop. */
   long createToken() {
     return context.loop().getRandom().nextLong() | 1;

@@ -1,0 +1,87 @@
+package io.rowshard.coordinator.clock;
+
+import io.rowshard.protocol.cluster.TableExpiry;
+import io.rowshard.protocol.cluster.TimeGap;
+import io.rowshard.protocol.proto.ExpiryPause;
+import io.rowshard.protocol.proto.ReplicationReport;
+import io.rowshard.protocol.proto.StandbyRecord;
+import io.rowshard.protocol.proto.TableInfo;
+import java.util.List;
+
+/**
+ * Converts the ages of a standby's entries from its primary's expiry time to its own. The two
+ * differ while either cluster has a gap, a rejected step or wrong clocks. All functions are pure.
+ */
+public final class SourceLag {
+  private SourceLag() {}
+
+  /**
+   * Returns {@code record} with the differences at {@code report}.
+   *
+   * @param standby the entry that mirrors {@code report}
+   * @param expiryTimeMillis of this cluster, when it requested {@code report}
+   */
+  public static StandbyRecord measureLag(
+      StandbyRecord record, TableInfo standby, ReplicationReport report, long expiryTimeMillis) {
+    long lagMillis = TimeGap.computeLengthMillis(expiryTimeMillis, report.getExpiryTimeMillis());
+    long timestampLagMillis =
+        Math.max(
+            TimeGap.computeLengthMillis(expiryTimeMillis, report.getTimeMillis()),
+            report.getStoredStepMillis());
+    return record.toBuilder()
+        .setSourceExpiryLagMillis(lagMillis)
+        .setSourceTimestampLagMillis(Math.min(lagMillis, timestampLagMillis))
+        .setSourceKeyCutoffLeadMillis(
+            TableExpiry.computeKeyCutoffMillis(report.getTable(), report.getExpiryTimeMillis())
+                - TableExpiry.computeKeyCutoffMillis(standby, expiryTimeMillis))
+        .build();
+  }
+
+  /**
+   * Returns {@code standby} with the cutoffs that its primary would have after {@code
+   * confirm-time}. Call this when it starts to take writes, at the cluster time {@code nowMillis}.
+   */
+  public static TableInfo adoptCutoffs(
+      TableInfo standby, StandbyRecord record, long expiryTimeMillis, long nowMillis) {
+    // A copy omits the keys below the primary's cutoff, so their events must stay refused.
+    long keyCutoffMillis =
+        TableExpiry.computeKeyCutoffMillis(standby, expiryTimeMillis)
+            + record.getSourceKeyCutoffLeadMillis();
+    return addLagPauses(standby, record, expiryTimeMillis).toBuilder()
+        .setKeysExpiredBeforeMillis(
+            Math.max(standby.getKeysExpiredBeforeMillis(), Math.min(keyCutoffMillis, nowMillis)))
+        .build();
+  }
+
+  /** Returns {@code record} without the lag that has changed {@code before} to {@code after}. */
+  static StandbyRecord clearLag(
+      StandbyRecord record, TableInfo before, TableInfo after, long expiryTimeMillis) {
+    return record.toBuilder()
+        .clearSourceExpiryLagMillis()
+        .clearSourceTimestampLagMillis()
+        .setSourceKeyCutoffLeadMillis(
+            record.getSourceKeyCutoffLeadMillis()
+                + TableExpiry.computeKeyCutoffMillis(before, expiryTimeMillis)
+                - TableExpiry.computeKeyCutoffMillis(after, expiryTimeMillis))
+        .build();
+  }
+
+  /** Excludes the lag from the age of keys, and that of the timestamps from the age of cells. */
+  static TableInfo addLagPauses(TableInfo standby, StandbyRecord record, long expiryTimeMillis) {
+    long stepStartMillis = expiryTimeMillis - record.getSourceTimestampLagMillis();
+    ExpiryPause gap =
+        ExpiryPause.newBuilder()
+            .setClockStep(true)
+            .setKeysOnly(true)
+            .setStartMillis(expiryTimeMillis - record.getSourceExpiryLagMillis())
+            .setEndMillis(stepStartMillis)
+            .build();
+    ExpiryPause step =
+        ExpiryPause.newBuilder()
+            .setClockStep(true)
+            .setStartMillis(stepStartMillis)
+            .setEndMillis(expiryTimeMillis)
+            .build();
+    return ClockStepPauses.insertPauses(standby, List.of(gap, step));
+  }
+}
