@@ -1,10 +1,13 @@
 package io.rowshard.testing.simulation;
 
+import java.util.Optional;
+import io.rowshard.client.Row;
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
@@ -26,6 +29,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Puts and deletes with idempotency keys are replayed after the loss of a run. */
 @ForEachSeed
@@ -93,6 +98,22 @@ final class RepairReplayScenarioTest {
     assertThat(scenario.awaitFailure(scenario.client.write(lost)).getCode())
         .isEqualTo(ErrorCode.KEY_EXPIRED);
     assertThat(scenario.readText("value")).isEqualTo("later");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void lateRepeatKeepsALaterDelete() {
+    Mutation lost = addKey(createPut(KEY, "lost"), /* hasEventTime= */ true);
+    saveRun(List.of(Scenario.createPut("earlier")));
+    saveRun(List.of(lost));
+    saveRun(List.of(new Delete(TABLE, KEY)));
+    loseRun(1);
+
+    replayMutation(lost);
+
+    Optional<Row> row = simulation.await(scenario.client.get(TABLE, KEY));
+    row.ifPresent(cells -> assertThat(cells.getValue("value")).isEqualTo(toBytes("lost")));
+    assertSoftly(softly -> softly.assertThat(row).isEmpty());
   }
 
   @Test

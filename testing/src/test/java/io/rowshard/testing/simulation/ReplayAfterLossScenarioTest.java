@@ -5,6 +5,7 @@ import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.primitives.Bytes;
 import io.rowshard.client.Delete;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * After each loss, promotion, restore and finalization, a replay of all input counts no event
@@ -119,11 +122,7 @@ final class ReplayAfterLossScenarioTest {
   void lossAfterFastClocksWereCorrected(boolean followsCatchUp) {
     startSites(ClusterVersion.LATEST);
     Duration offset = Duration.ofMinutes(2);
-    sites.restartWithClockOffset(primary.cluster, offset);
-    await(primary.addClient("early", offset.multipliedBy(2)).write(Scenario.createPut("early")));
-    primary.flushTable();
-    sites.restartWithClockOffset(primary.cluster, offset.negated());
-    ClientCore client = primary.addClient("late", offset.multipliedBy(2));
+    ClientCore client = writeUnderFastClocks(offset);
     long savedMillis = getTimeMillis();
     await(client.write(Scenario.createPut("lost")));
     runFor(followsCatchUp ? offset : Duration.ZERO);
@@ -134,6 +133,34 @@ final class ReplayAfterLossScenarioTest {
         .isLessThanOrEqualTo(savedMillis);
     runFor(Duration.ofSeconds(1));
     await(client.write(new Event("new", getTimeMillis(), 0, 0).createIncrement(TABLE)));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void lossOfKeysAfterFastClocksRefusesNoCurrentEvent() {
+    startSites(ClusterVersion.LATEST);
+    ClientCore client = writeUnderFastClocks(Duration.ofMinutes(2));
+    await(client.write(new Event("lost", getTimeMillis(), 0, 0).createIncrement(TABLE)));
+    sites.loseNewestRun(primary.cluster, client.getAdmin(), KEY);
+    runFor(Duration.ofSeconds(5));
+
+    CompletableFuture<WriteResult> write =
+        client.write(new Event("new", getTimeMillis(), 0, 0).createIncrement(TABLE));
+    sites.simulation.runUntil(write::isDone);
+
+    if (write.isCompletedExceptionally()) {
+      assertThat(primary.awaitFailure(write).getCode()).isEqualTo(ErrorCode.KEY_EXPIRED);
+    }
+    assertSoftly(softly -> softly.assertThat(write).isCompleted());
+  }
+
+  /** Leaves the range's write time ahead of the corrected clocks, and returns a new client. */
+  private ClientCore writeUnderFastClocks(Duration offset) {
+    sites.restartWithClockOffset(primary.cluster, offset);
+    await(primary.addClient("early", offset.multipliedBy(2)).write(Scenario.createPut("early")));
+    primary.flushTable();
+    sites.restartWithClockOffset(primary.cluster, offset.negated());
+    return primary.addClient("late", offset.multipliedBy(2));
   }
 
   @Test
