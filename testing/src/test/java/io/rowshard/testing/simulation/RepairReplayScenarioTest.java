@@ -1,7 +1,5 @@
 package io.rowshard.testing.simulation;
 
-import java.util.Optional;
-import io.rowshard.client.Row;
 import static io.rowshard.testing.simulation.Scenario.KEY;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
@@ -13,6 +11,7 @@ import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
+import io.rowshard.client.Row;
 import io.rowshard.client.RowMutations;
 import io.rowshard.client.WriteResult;
 import io.rowshard.protocol.cluster.Manifests;
@@ -21,6 +20,7 @@ import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
