@@ -200,7 +200,8 @@ final class HeartbeatSenderTest {
           Methods.HEARTBEAT,
           (request, responder) -> {
             if (isActive) {
-              heartbeats.add(request);
+              assertThat(request.hasSendNanos()).isTrue();
+              heartbeats.add(request.toBuilder().clearSendNanos().build());
               responder.respond(HeartbeatResponse.getDefaultInstance());
             } else {
               refusalCount++;
