@@ -86,7 +86,7 @@ final class QuotaBacklogScenarioTest {
       withExceptions = MultipleFailuresError.class)
   void unreachableServerBlocksNoWriterBelowItsQuota() {
     setQuota(1000);
-    ClientCore client = scenario.addClient("producer", ofSeconds(120));
+    ClientCore client = scenario.addClient("producer", Duration.ofMinutes(2));
     simulation.await(client.write(createPut(UPPER_KEY, 1)));
     scenario.network.block(simulation.findMachine("producer"), findOwner(LOWER_KEY).getMachine());
 

@@ -50,7 +50,7 @@ final class StreamIsolationScenarioTest {
     scenario.network.block(reader.machine, unreachable.getMachine());
 
     AsyncStreams.Reader openReader = reader.openReader();
-    long endNanos = simulation.getNowNanos() + ofSeconds(60).toNanos();
+    long endNanos = simulation.getNowNanos() + Duration.ofMinutes(1).toNanos();
     while (simulation.getNowNanos() < endNanos) {
       reader.pollOnce(openReader, ofSeconds(1));
     }
@@ -163,7 +163,8 @@ final class StreamIsolationScenarioTest {
       steps.saveRandomRows(TABLE, createKeys(1), 100_000);
     }
     scenario.flushTable();
-    simulation.runFor(ofSeconds(60)); // The servers delete the files that they keep for reuse.
+    simulation.runFor(
+        Duration.ofMinutes(1)); // The servers delete the files that they keep for reuse.
     assertThat(listChangeFiles()).hasSize(1);
     for (Node server : scenario.cluster.getServers()) {
       var disk = server.getMachine().getDisk();
