@@ -9,7 +9,7 @@ The journal records why Rowshard is built as it is. An entry describes the code 
 | `bugs/AREA` | Fixed bug: how it was found, its cause, the fix and the test |
 | [`bugs/open`](bugs/open) | Bug that is open, wholly or in part. The [known issues](../docs/reference/known-issues.md) are the current list. |
 
-The areas of fixed bugs are [backup](bugs/backup), [cli](bugs/cli), [client](bugs/client), [coordinator](bugs/coordinator), [failover](bugs/failover), [hbase](bugs/hbase), [memory](bugs/memory), [operations](bugs/operations), [security](bugs/security), [server](bugs/server), [testing](bugs/testing) and [time](bugs/time).
+The areas of fixed bugs are [backup](bugs/backup), [cli](bugs/cli), [client](bugs/client), [coordinator](bugs/coordinator), [failover](bugs/failover), [gateway](bugs/gateway), [hbase](bugs/hbase), [kafka](bugs/kafka), [memory](bugs/memory), [operations](bugs/operations), [security](bugs/security), [server](bugs/server), [standby](bugs/standby), [testing](bugs/testing) and [time](bugs/time).
 
 Add each new design entry or measurement to the index below.
 
@@ -127,6 +127,7 @@ Add each new design entry or measurement to the index below.
 - [Splitting a busy range into many parts](design/operations/multiway-splits.md)
 - [The stall of a graceful move](design/operations/move-stalls.md)
 - [What follows an operator's override](design/operations/operator-overrides.md)
+- [Replaying keyed puts after a loss](design/operations/repair-replay.md)
 - [Range merges](design/operations/range-merges.md)
 - [Evidence about replicas](design/operations/replica-evidence.md)
 - [A smooth rolling restart](design/operations/rolling-restart.md)
@@ -149,6 +150,7 @@ Add each new design entry or measurement to the index below.
 
 - [Change streams](design/interfaces/change-streams.md)
 - [Standby clusters](design/interfaces/standby.md)
+- [What a primary may claim about its standby](design/interfaces/standby-evidence.md)
 - [Files: each exported record describes itself](design/interfaces/export-metadata.md)
 - [The gRPC gateway](design/interfaces/gateway.md)
 - [Columns without a family in the HBase API](design/interfaces/hbase-columns-without-family.md)

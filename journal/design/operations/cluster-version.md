@@ -29,6 +29,12 @@ In the milliseconds between the check and the commit, an old coordinator could s
 
 An old binary with an empty directory waits instead of exiting, because no reply makes 0.2.0 exit.
 
+## Version 3
+
+Release 0.4.0 keeps versions 1 and 2, because a directory of any earlier release must open, and a cluster may never have been finalized. One finalization raises either to 3.
+`VersionMigrations` therefore receives the previous version, and runs each migration whose feature that version lacked. Metadata format 6 only marks the new version.
+`PreviousFormatChecker` has the limits of both earlier releases, and the simulator's unfinalized seeds start at either. The fixture of 0.3.0 also has a stream, a stored cursor, a quota and a setting, but no standby.
+
 ## Tests
 
 - `rowshard-check upgrade` runs the real 0.2.0, with its client in a separate class loader.
