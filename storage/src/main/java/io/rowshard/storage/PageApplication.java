@@ -78,6 +78,7 @@ final class PageApplication implements StandbySink.Page {
       return Status.FINISHED;
     }
     standby.checkCursorSize();
+    state.clock.raiseHighestSourceCutoff(times.rowCutoffMillis());
     entries.clear();
     rowCount = 0;
     SourceProgress.Builder progress = span.getProgress().toBuilder();

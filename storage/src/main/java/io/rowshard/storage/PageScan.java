@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +78,7 @@ final class PageScan {
   private final int rowLimit;
   private final int byteLimit;
   private final long cutoffMillis;
-  private final long overdueCutoffMillis;
+  private final @Nullable LongUnaryOperator overdueCutoffs;
   private final List<MemtableSnapshot> memtables;
   private final List<Run> runs;
   private final MergingCursor cursor;
@@ -114,8 +115,8 @@ final class PageScan {
     fetchBudget = new MemoryPool(computeFetchBudgetBytes(state, request));
     direction = request.getReversed() ? Direction.DESCENDING : Direction.ASCENDING;
     projection = Projection.parse(request.getSelection());
-    overdueCutoffMillis = state.clock.readOverdueCutoffMillis();
-    projector = new RowProjector(projection, overdueCutoffMillis);
+    overdueCutoffs = state.clock.readOverdueCutoffs();
+    projector = new RowProjector(projection, overdueCutoffs);
     exclusions = new RowExclusions(request.getExclusionsList());
     config = state.engine.config();
     Cutoffs cutoffs = state.clock.readCutoffs();
@@ -391,7 +392,7 @@ final class PageScan {
             EntryKey.copyOf(cursor.getKey()),
             versions,
             runs,
-            new RowProjector(projection, overdueCutoffMillis),
+            new RowProjector(projection, overdueCutoffs),
             cutoffMillis),
         this::addLargeRow,
         this::handleLargeRowFailure);

@@ -9,7 +9,9 @@ import io.rowshard.protocol.proto.SourceCursor;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.storage.entry.Cutoffs;
 import io.rowshard.storage.run.RunSummary;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the {@link StorageClock} and the table's options to one range. Neither its write time nor
@@ -40,6 +42,12 @@ final class RangeClock {
   private long sourceCutoffMillis;
 
   private SourceCursor.Scope sourceScope = SourceCursor.Scope.getDefaultInstance();
+
+  /** The highest row cutoff of the primary with which any page has arrived. */
+  private long highestSourceCutoffMillis;
+
+  /** The cutoff by which a full cluster has expired cells without the primary's changes, or 0. */
+  private long forcedCutoffMillis;
 
   RangeClock(StorageClock clock, FeatureGate features, Supplier<TableInfo> table) {
     this.clock = clock;
@@ -112,6 +120,29 @@ final class RangeClock {
     sourceCutoffMillis = cutoffMillis;
   }
 
+  void raiseHighestSourceCutoff(long cutoffMillis) {
+    highestSourceCutoffMillis = Math.max(highestSourceCutoffMillis, cutoffMillis);
+  }
+
+  /** Returns the row cutoff at the primary's last mirrored expiry time, or 0 unless a standby. */
+  long computeMirroredCutoffMillis() {
+    TableInfo info = table.get();
+    return ReplicationRoles.isStandby(info)
+        ? TableExpiry.computeRowCutoffMillis(info, findRetentionTimeMillis(info))
+        : 0;
+  }
+
+  /** Expires the cells below {@code cutoffMillis}, although the primary may have renewed them. */
+  void forceCutoff(long cutoffMillis) {
+    forcedCutoffMillis = Math.max(forcedCutoffMillis, cutoffMillis);
+    rowCutoffMillis = Math.max(rowCutoffMillis, cutoffMillis);
+  }
+
+  /** See {@link StandbySink#hasUnconfirmedExpiry}. */
+  boolean hasUnconfirmedExpiry() {
+    return forcedCutoffMillis > findPeerCutoffMillis(table.get());
+  }
+
   /** A standby purges only once it has the changes from before the table's stored cutoff. */
   void startPurge() {
     rowCutoffMillis = Math.max(rowCutoffMillis, table.get().getExpiredBeforeMillis());
@@ -140,14 +171,16 @@ final class RangeClock {
     return hasSourceCutoff(info) ? sourceCutoffMillis : 0;
   }
 
+  private long findRetentionTimeMillis(TableInfo info) {
+    return ReplicationRoles.isReadOnly(info)
+        ? Math.min(clock.getRetentionTimeMillis(), info.getReplication().getRetentionTimeMillis())
+        : clock.getRetentionTimeMillis();
+  }
+
   /** Returns the cutoffs below which flushes and compactions may remove entries. */
   Cutoffs readRetentionCutoffs() {
     TableInfo info = table.get();
-    long retentionMillis =
-        ReplicationRoles.isReadOnly(info)
-            ? Math.min(
-                clock.getRetentionTimeMillis(), info.getReplication().getRetentionTimeMillis())
-            : clock.getRetentionTimeMillis();
+    long retentionMillis = findRetentionTimeMillis(info);
     retentionCutoffMillis =
         Math.max(retentionCutoffMillis, TableExpiry.computeRowCutoffMillis(info, retentionMillis));
     Cutoffs cutoffs = readCutoffs();
@@ -172,6 +205,25 @@ final class RangeClock {
     return getTimeToLiveMillis() > 0 && dueMillis > clock.getExpiryTimeMillis()
         ? TableExpiry.computeRowCutoffMillis(info, dueMillis)
         : 0;
+  }
+
+  /**
+   * Returns the overdue cutoff of a read as a function of a row's last write time, or null if no
+   * cell is overdue. A standby's rows can be ahead of its cutoff, which needs a complete page for
+   * all keys. A cell that may have expired before its row's last write is then overdue too, because
+   * the primary may never have had that row.
+   */
+  @Nullable LongUnaryOperator readOverdueCutoffs() {
+    long cutoffMillis = readOverdueCutoffMillis();
+    TableInfo info = table.get();
+    long highestMillis = highestSourceCutoffMillis;
+    if (highestMillis > sourceCutoffMillis && hasSourceCutoff(info)) {
+      return writeMillis ->
+          Math.max(
+              cutoffMillis,
+              Math.min(highestMillis, TableExpiry.computeRowCutoffMillis(info, writeMillis)));
+    }
+    return cutoffMillis == 0 ? null : writeMillis -> cutoffMillis;
   }
 
   Cutoffs readCutoffs() {

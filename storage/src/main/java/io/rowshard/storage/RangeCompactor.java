@@ -193,6 +193,9 @@ final class RangeCompactor implements CompactionJobSource {
   /** Drops the expired runs, and finds the next merge. */
   private void updateDueMerge() {
     int runCount = state.getRuns().size();
+    if (state.runContext.files().isClusterFull() && !state.isInSnapshot) {
+      forceStandbyExpiry();
+    }
     Merge merge = chooseMerge();
     for (; merge != null && merge.kind == Action.Kind.DROP; merge = chooseMerge()) {
       replaceRuns(merge.inputs, List.of(), /* isPurge= */ false);
@@ -217,6 +220,23 @@ final class RangeCompactor implements CompactionJobSource {
       CompletableFuture<Void> completed = idle;
       idle = null;
       completed.complete(null);
+    }
+  }
+
+  /**
+   * A full cluster refuses the pages that advance a standby's cutoff, so nothing would free it. The
+   * primary's expiry time applies instead, once it expires the rows of a further run.
+   */
+  private void forceStandbyExpiry() {
+    Cutoffs current = state.clock.readRetentionCutoffs();
+    Cutoffs mirrored =
+        new Cutoffs(
+            current.nowMillis(),
+            state.clock.computeMirroredCutoffMillis(),
+            current.idempotencyKeyMillis());
+    if (RangeState.countExpiredRuns(state.getRuns(), mirrored)
+        > RangeState.countExpiredRuns(state.getRuns(), current)) {
+      state.clock.forceCutoff(mirrored.rowMillis());
     }
   }
 

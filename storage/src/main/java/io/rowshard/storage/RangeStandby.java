@@ -89,6 +89,11 @@ final class RangeStandby implements StandbySink {
         : List.of();
   }
 
+  @Override
+  public boolean hasUnconfirmedExpiry() {
+    return state.clock.hasUnconfirmedExpiry();
+  }
+
   /** Refuses a further record until the range has split, if the cursor has no space for one. */
   void checkCursorSize() throws IOException {
     if (loggedBytes == UNMEASURED_BYTES) {

@@ -62,7 +62,7 @@ final class RowGet {
     this.key = key;
     this.projection = projection;
     cutoffs = state.clock.readCutoffs();
-    projector = new RowProjector(projection, state.clock.readOverdueCutoffMillis());
+    projector = new RowProjector(projection, state.clock.readOverdueCutoffs());
   }
 
   CompletableFuture<Page> readFirstPage() {

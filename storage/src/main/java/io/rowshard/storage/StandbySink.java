@@ -65,6 +65,12 @@ public interface StandbySink {
   /** Returns the keys at which the range must split for the size of its cursor, if any. */
   List<ByteString> findCursorSplitKeys();
 
+  /**
+   * Returns whether the range has expired cells to free a full cluster, and still lacks changes
+   * that may have renewed them.
+   */
+  boolean hasUnconfirmedExpiry();
+
   /** Makes the keys of {@code span} start a new copy, if they still have its progress. */
   void restartCopy(SourceSpan span);
 

@@ -5,6 +5,7 @@ import io.rowshard.storage.OverdueCellException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowProjector {
   private final Projection projection;
-  private final long overdueCutoffMillis;
+  private final @Nullable LongUnaryOperator overdueCutoffs;
   private final VersionMerger merger = new VersionMerger();
   private final ByteBuilder selectedBytes = new ByteBuilder();
   private final List<Slice> selectedVersions = new ArrayList<>();
@@ -28,9 +29,12 @@ public final class RowProjector {
 
   private byte[] familyPrefix = Bytes.EMPTY;
 
-  /** A selected, unexpired cell below {@code overdueCutoffMillis} fails the read. */
-  public RowProjector(Projection projection, long overdueCutoffMillis) {
-    this.overdueCutoffMillis = overdueCutoffMillis;
+  /**
+   * {@code overdueCutoffs} maps a row's last write time to the cutoff below which a selected,
+   * unexpired cell fails the read. It is null if no cell does.
+   */
+  public RowProjector(Projection projection, @Nullable LongUnaryOperator overdueCutoffs) {
+    this.overdueCutoffs = overdueCutoffs;
     this.projection = projection;
   }
 
@@ -88,7 +92,7 @@ public final class RowProjector {
   public Slice projectFragment(Slice fragment) throws OverdueCellException {
     boolean isUnchanged =
         projection.keepsWholeColumns()
-            && overdueCutoffMillis == 0
+            && overdueCutoffs == null
             && !Version.hasFlag(fragment, Version.HAS_EXPIRY_TIMESTAMPS);
     Slice version = isUnchanged ? fragment : filterCells(fragment);
     int skippedBytes =
@@ -135,6 +139,10 @@ public final class RowProjector {
 
   private Slice filterCells(Slice fragment) throws OverdueCellException {
     output.clear().append(Version.sliceHeader(fragment));
+    long overdueCutoffMillis =
+        overdueCutoffs == null
+            ? 0
+            : overdueCutoffs.applyAsLong(Version.getTimestampMillis(fragment));
     for (VersionCursor cell = new VersionCursor().wrap(fragment);
         !isRowComplete() && cell.next(); ) {
       if (projection.isLimitPerFamily()) {

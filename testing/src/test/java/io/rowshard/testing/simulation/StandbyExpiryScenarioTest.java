@@ -8,6 +8,8 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.Put;
+import io.rowshard.client.Row;
+import io.rowshard.protocol.cluster.Manifests;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,71 @@ class StandbyExpiryScenarioTest extends StandbyScenario {
         .isEmpty();
     primary.network.heal();
     assertThat(readStandby(KEY)).isEmpty();
+  }
+
+  /** The standby's range covers two of the primary, and follows only that of {@code KEY}. */
+  @Test
+  void expiredCellIsNotReturnedBesideALaterOne() {
+    createStandbyWithTimeToLive();
+    Node stalled = primary.getOwner();
+    simulation.await(primary.getAdmin().splitRange(TABLE, KEY));
+    simulation.await(primary.startMove(primary.findOtherServer()));
+    awaitWatermark();
+    cluster
+        .getServers()
+        .forEach(server -> primary.network.block(server.getMachine(), stalled.getMachine()));
+    simulation.runFor(Duration.ofSeconds(40));
+    assertThat(readStandbyValue()).isEqualTo("expiring");
+    primary.save(new Put(TABLE, KEY).add("later", KEY));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertFailure(client.get(TABLE, KEY), "past its time to live");
+    primary.save(new Put(TABLE, KEY).add("later", KEY));
+    primary.network.heal();
+    awaitWatermark();
+    Row row = readStandby(KEY).orElseThrow();
+    assertThat(row.getValue("value")).isNull();
+    assertThat(row.getValue("later")).isEqualTo(KEY);
+  }
+
+  /** The primary keeps renewing the row, so the standby must not report it as absent. */
+  @Test
+  void fullStandbyDeletesExpiredRunsAndRefusesReadsUntilItHasCaughtUp() {
+    createStandbyWithTimeToLive();
+    primary.save(createAppend("a"));
+    awaitWatermark();
+    simulation.await(admin.flushTable(TABLE));
+    primary.save(new Put(TABLE, OTHER_KEY).add("value", KEY));
+    awaitWatermark();
+    simulation.await(admin.flushTable(TABLE));
+    setStandbyCapacity(1000);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(countStandbyRuns()).isEqualTo(2);
+    assertThat(readStandby(KEY)).isPresent();
+    for (int count = 0; count < 7; count++) {
+      primary.save(createAppend("b"));
+      simulation.runFor(Duration.ofSeconds(20));
+    }
+
+    assertThat(countStandbyRuns()).isEqualTo(1); // The newest run has the checkpoint.
+    primary.save(createAppend("b"));
+    assertFailure(client.get(TABLE, KEY), "while its cluster was full");
+    setStandbyCapacity(1L << 30);
+    primary.save(createPut("renewed"));
+    simulation.runFor(Duration.ofSeconds(10));
+    awaitWatermark();
+    assertThat(readStandbyValue()).isEqualTo("renewed");
+    assertThat(verifyStandby().differenceCount()).isZero();
+  }
+
+  private int countStandbyRuns() {
+    return Manifests.listRunFiles(cluster.getMetadata().getRange(TABLE, KEY).getManifest()).size();
+  }
+
+  private void setStandbyCapacity(long byteCount) {
+    cluster
+        .getServers()
+        .forEach(server -> server.getMachine().getDisk().setCapacityBytes(byteCount));
   }
 
   private void createStandbyWithTimeToLive() {
