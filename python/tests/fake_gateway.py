@@ -22,13 +22,15 @@ def reject_mutation(mutation: api.Mutation, code: str = "INVALID_ARGUMENT") -> a
 
 @contextmanager
 def start_fake_gateway(
-    handler: MutationHandler = save_mutation, **read_methods: Callable[[], Iterator[bytes]]
+    handler: MutationHandler = save_mutation,
+    release: str = "test",
+    **read_methods: Callable[[], Iterator[bytes]],
 ) -> Iterator[str]:
     """Yields the address. A mutation for which `handler` returns None gets no outcome."""
     lock = threading.Lock()
 
     def write(requests: Iterator[bytes], context: grpc.ServicerContext) -> Iterator[bytes]:
-        context.send_initial_metadata([("rowshard-release", "test")])
+        context.send_initial_metadata([("rowshard-release", release)])
         for request in map(api.WriteRequest.FromString, requests):
             with lock:
                 outcomes = [outcome for outcome in map(handler, request.mutations) if outcome]

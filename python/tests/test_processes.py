@@ -66,6 +66,35 @@ if __name__ == "__main__":
     assert errors.count("WRITES_FAILED") == 1
 
 
+def test_child_can_join_its_threads(programs: Programs) -> None:
+    programs.run_program("""
+def write_row():
+    rowshard.Client(ADDRESS).create_writer().delete("table", "row")
+    for thread in threading.enumerate():
+        if thread is not threading.current_thread() and not thread.daemon:
+            thread.join()
+
+child = multiprocessing.get_context("fork").Process(target=write_row)
+child.start()
+child.join()
+""")
+    assert programs.saved_rows == {b"row"}
+
+
+def test_childs_exit_flushes_a_writer_that_is_created_after_its_target(programs: Programs) -> None:
+    programs.run_program("""
+def write_late():
+    threading.main_thread().join()
+    rowshard.Client(ADDRESS).create_writer().delete("table", "row")
+
+context = multiprocessing.get_context("fork")
+child = context.Process(target=lambda: threading.Thread(target=write_late).start())
+child.start()
+child.join()
+""")
+    assert programs.saved_rows == {b"row"}
+
+
 def test_child_of_a_process_that_has_used_grpc_gets_an_error(programs: Programs) -> None:
     errors = programs.run_program("""
 client = rowshard.Client(ADDRESS, timeout=1)

@@ -4,6 +4,7 @@ import shutil
 import socket
 import ssl
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -110,6 +111,24 @@ def test_client_reloads_its_files_after_a_refusal(
         writer.put(table, "row", {"city": "Bern"})
         writer.flush()
         assert client.get(table, "row") is not None
+
+
+def test_new_caller_retries_while_the_gateways_files_are_partly_replaced(
+    cluster: Cluster, gateway: Gateway, table: str
+) -> None:
+    directory = cluster.directory / "tls"
+    issue_certificate(cluster, "client", "new")
+    cluster.run_command("table", "grant", table, "new", "write")
+    key_path = directory / "node/tls.key"
+    private_key = key_path.read_bytes()
+    with connect_client(cluster, gateway, "new") as client:
+        shutil.copy(directory / "new/tls.key", key_path)
+        try:
+            write = client.create_writer().put(table, "row", {"city": "Bern"})
+            time.sleep(3)
+        finally:
+            key_path.write_bytes(private_key)
+        assert write.wait_for_result().is_applied
 
 
 def test_caller_without_a_certificate_is_refused(cluster: Cluster, gateway: Gateway) -> None:

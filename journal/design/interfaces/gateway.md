@@ -34,8 +34,10 @@ A write that has timed out in Python can still wait in a gateway. Its key must b
 | Repeat the write in the background until it is decided | After a long outage, that can outlast the key's retention and count twice. It also fills the buffer. |
 | Repeat it only before a conflicting write | **Chosen.** The application's own repetition stays valid, and an idle row costs no request. |
 
-The mutation without an effect remains for two cases: a write beyond the memory for such writes, and one whose repetition is
+The mutation without an effect remains for two cases: a write of over 500 bytes beyond the memory for such writes, and one whose repetition is
 rejected, since a rejection stores no key and the next write can remove its cause. It deletes an absent column, because a false condition would need more than the grant `write`.
+
+A gateway of 0.3.0 cannot refuse a repetition that has outlived its key, so the writer sends it none, and the row's order is then that of 0.3.0. The mutation without an effect would keep the order, but break replays after any outage.
 
 ## The key's retention
 

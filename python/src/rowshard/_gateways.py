@@ -138,7 +138,8 @@ class Failover:
 
     The answer to a ping queues behind the connection's data, so a slow link looks like a silent
     gateway. After two ping timeouts without progress, an attempt gets its own connection, whose
-    pings may take the whole `timeout`. A silent gateway does not accept that connection.
+    pings may take the whole `timeout`. A silent gateway does not accept that connection, but one
+    that falls silent later goes unnoticed, so a stream leaves it once the link is fast again.
     """
 
     def __init__(self, gateways: GatewayList, timeout: float) -> None:
@@ -146,14 +147,18 @@ class Failover:
         self._slow_ping_timeout = min(max(timeout, _PING_TIMEOUT), _MAX_PING_TIMEOUT)
         self._failure_count = 0
         self._ping_timeout_count = 0
+        self._has_own_connection = False
 
     def select_gateway(self) -> Gateway:
-        if self._ping_timeout_count < 2:
+        self._has_own_connection = self._ping_timeout_count >= 2
+        if not self._has_own_connection:
             return self._gateways.get_current()
         return self._gateways.connect_current(self._slow_ping_timeout)
 
-    def record_progress(self) -> None:
+    def record_progress(self, latency: float) -> bool:
+        """Returns whether the attempt must end, so that the next has the short ping timeout."""
         self._failure_count = self._ping_timeout_count = 0
+        return self._has_own_connection and latency < _PING_INTERVAL
 
     def record_failure(self, gateway: Gateway, failure: grpc.RpcError | None = None) -> bool:
         """Leaves `gateway` and returns True, unless every further attempt would fail too."""

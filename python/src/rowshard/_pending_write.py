@@ -9,7 +9,7 @@ from rowshard._write_group import WriteGroup
 from rowshard.gateway.v1 import gateway_pb2
 
 # The Python objects of one write.
-_OVERHEAD_BYTES = 500
+OVERHEAD_BYTES = 500
 
 RowId: TypeAlias = tuple[str, bytes]
 
@@ -49,7 +49,7 @@ class PendingWrite:
         self._id = write_id
         self._row = row
         self._encoding = encoding
-        self._size_bytes = len(encoding) + _OVERHEAD_BYTES
+        self._size_bytes = len(encoding) + OVERHEAD_BYTES
         self._commutes = commutes
         # Of the first attempt that may have taken effect, or else of the latest one.
         self._first_attempt_time = 0.0

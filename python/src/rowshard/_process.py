@@ -2,6 +2,7 @@
 
 import atexit
 import multiprocessing
+import multiprocessing.util
 import os
 import sys
 import threading
@@ -13,6 +14,7 @@ _has_used_grpc = False
 _has_inherited_grpc = False
 _exit_thread_lock = threading.Lock()
 _exit_thread: threading.Thread | None = None
+_exit_finalizer: object | None = None
 _exit_handlers: dict[Callable[[], None], None] = {}
 
 
@@ -46,7 +48,7 @@ def check_process() -> None:
 
 def register_exit_handler(handler: Callable[[], None]) -> None:
     """Runs `handler` at a normal exit, after the threads that are not daemons."""
-    global _exit_thread
+    global _exit_finalizer
     atexit.register(handler)
     _exit_handlers[handler] = None
     # Such a child ends with os._exit, which skips atexit, but it first waits for its threads.
@@ -55,16 +57,27 @@ def register_exit_handler(handler: Callable[[], None]) -> None:
         and multiprocessing.parent_process() is not None
         and multiprocessing.get_start_method() != "spawn"
     ):
-        with _exit_thread_lock:
-            if _exit_thread is None:
-                thread = threading.Thread(target=_await_exit, name="rowshard-exit", daemon=False)
-                thread.start()
-                _exit_thread = thread
+        # The thread starts only after the child's target, which may join all threads.
+        if _exit_finalizer is None:
+            _exit_finalizer = multiprocessing.util.Finalize(
+                None, _start_exit_thread, exitpriority=0
+            )
+        if multiprocessing.util.is_exiting():
+            _start_exit_thread()
 
 
 def unregister_exit_handler(handler: Callable[[], None]) -> None:
     atexit.unregister(handler)
     _exit_handlers.pop(handler, None)
+
+
+def _start_exit_thread() -> None:
+    global _exit_thread
+    with _exit_thread_lock:
+        if _exit_thread is None:
+            thread = threading.Thread(target=_await_exit, name="rowshard-exit", daemon=False)
+            thread.start()
+            _exit_thread = thread
 
 
 def _await_exit() -> None:

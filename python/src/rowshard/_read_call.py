@@ -58,12 +58,17 @@ class ReadCall:
             watchdog = _Watchdog(call, self._timeout)
             try:
                 watchdog.start_thread()
+                start_time = time.monotonic()
                 for result in converter(self._receive_responses(call, watchdog)):
+                    must_reconnect = self._failover.record_progress(time.monotonic() - start_time)
                     yield result
                     self._is_retrying = False
-                    self._failover.record_progress()
                     self._restart_timeout()
-                return
+                    if must_reconnect:
+                        break
+                    start_time = time.monotonic()
+                else:
+                    return
             except GatewayDelayedError:
                 self._failover.record_failure(gateway)
             except grpc.RpcError as failure:

@@ -15,6 +15,7 @@ from rowshard.gateway.v1 import gateway_pb2
 
 _CLOSE_TIMEOUT = 1.0
 _WRITE_PATH = METHOD_PREFIX + "Write"
+_RECONNECT_REASON = "is reconnected with the short ping timeout"
 
 # With this option, gRPC starts no thread for a call with one request.
 _SINGLE_THREADED_OPTIONS = [("SingleThreadedUnaryStream", 1)]
@@ -66,7 +67,7 @@ class Sender:
             self._queue.request_stop(RowshardError("INTERNAL", repr(failure)))
 
     def _run_attempt(self) -> None:
-        failure = None
+        failure = reason = None
         try:
             if self._can_start_threads:
                 gateway = self._failover.select_gateway()
@@ -78,7 +79,9 @@ class Sender:
         except grpc.RpcError as error:
             failure, cause = error, convert_rpc_error(error, gateway.address)
         if not self._buffer.is_stopped:
-            may_retry = self._failover.record_failure(gateway, failure)
+            may_retry = reason == _RECONNECT_REASON or self._failover.record_failure(
+                gateway, failure
+            )
             self._buffer.end_stream(cause, is_permanent=not may_retry)
             self._stopped.wait(self._failover.compute_delay())
 
@@ -143,8 +146,8 @@ class Sender:
         """Returns a reason to leave the gateway, or None at the end of the responses."""
         for response in map(gateway_pb2.WriteResponse.FromString, encodings):
             has_saved, has_timed_out = self._buffer.handle_outcomes(response.outcomes)
-            if has_saved:
-                self._failover.record_progress()
+            if has_saved and self._failover.record_progress(self._buffer.compute_backlog_age()):
+                return _RECONNECT_REASON
             # The gateway may be cut off from a server that another one reaches. A new stream also
             # resets the drift between send_time_millis and the gateway's clock.
             if has_timed_out and (

@@ -1,6 +1,6 @@
 """The writes that have ended as UNKNOWN, and that a delayed attempt can still apply."""
 
-from rowshard._pending_write import PendingWrite, RowId
+from rowshard._pending_write import OVERHEAD_BYTES, PendingWrite, RowId
 from rowshard.gateway.v1 import gateway_pb2
 
 # A late outcome of the write itself must not be taken for that of its fence.
@@ -34,7 +34,8 @@ class UnknownWrites:
         row.commutes &= write._commutes
         if write.idempotency_key in row.writes:
             return
-        fits = len(write._encoding) <= self._free_bytes
+        # A fence has the same overhead, so it would save little memory for a small write.
+        fits = len(write._encoding) <= max(self._free_bytes, OVERHEAD_BYTES)
         copy = _copy_write(write, write._id, write._encoding) if fits else create_fence(write)
         self._free_bytes -= len(copy._encoding)
         row.writes[write.idempotency_key] = copy

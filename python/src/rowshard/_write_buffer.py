@@ -131,6 +131,12 @@ class WriteBuffer:
     def has_writes_in_flight(self) -> bool:
         return bool(self._in_flight)
 
+    def compute_backlog_age(self) -> float:
+        """Returns the seconds for which the oldest active write has been active, or 0."""
+        with self._lock:
+            oldest = next(iter(self._active.values()), None)
+            return 0 if oldest is None else time.monotonic() + self.timeout - oldest._deadline
+
     def handle_outcomes(self, outcomes: Iterable[gateway_pb2.Outcome]) -> tuple[bool, bool]:
         """Returns whether any write was saved, and whether any has timed out in the gateway."""
         has_saved = has_timed_out = False
@@ -257,6 +263,11 @@ class WriteBuffer:
                 break
             self._sendable.popleft()
             if write._outcome is not None:
+                continue
+            if write._group is None and not has_ages and not is_fence(write):
+                # Without its age, the writer's own repetition could outlive its key.
+                self._finish_active(write, gateway_pb2.Outcome())
+                self._wake_waiters()
                 continue
             self._in_flight[write._id] = write
             encoding = write._encoding

@@ -1,6 +1,7 @@
 package io.rowshard.gateway;
 
 import com.google.common.collect.Iterables;
+import io.grpc.Status;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -10,6 +11,7 @@ import io.rowshard.client.ClientResources;
 import io.rowshard.client.FlushException;
 import io.rowshard.client.MicrometerClientMetrics;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.RowshardException;
 import io.rowshard.runtime.PeerIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,7 +76,13 @@ final class ClientPool {
     if (!name.equals(UNRESTRICTED)) {
       config.impersonateClient(name);
     }
-    RowshardClient client = RowshardClient.connect(config.build());
+    RowshardClient client;
+    try {
+      client = RowshardClient.connect(config.build());
+    } catch (RowshardException e) {
+      // The cause is not the caller's: the TLS files may be partly replaced.
+      throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+    }
     new MicrometerClientMetrics(client.getMetrics(), Tags.of(CALLER_TAG, name)).bindTo(registry);
     return new Entry(client);
   }
