@@ -65,6 +65,8 @@ A record that one release wrote can be replayed by the next. If only its cells d
 | Reject the record | A connector would stop at its first large or small number. |
 | Keep the exponent | Chosen, as `Notation.KEY`. |
 
+A [null inside a key's JSON](../../bugs/kafka/upgrade-changes-struct-row-key.md) is rejected instead, because keeping the former text would give two distinct keys one row.
+
 ## Tests
 
 `WorkerSimulationTest` runs the task in Kafka's own `WorkerSinkTask`, with models of the consumer, the table and the dead-letter queue. `StoredValuesTest` checks that distinct values give distinct bytes through the real converters.

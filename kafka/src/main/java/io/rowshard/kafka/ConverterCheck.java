@@ -1,5 +1,6 @@
 package io.rowshard.kafka;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -18,6 +19,9 @@ final class ConverterCheck {
   /** Connect also accepts a class's simple name, with or without its type's suffix. */
   private static final Set<String> JSON_NAMES =
       Set.of("org.apache.kafka.connect.json.JsonConverter", "JsonConverter", "Json");
+
+  private static final Set<String> EXACT_JSON_NAMES =
+      Set.of(ExactJsonConverter.class.getName(), "ExactJsonConverter", "ExactJson");
 
   private static final Set<String> STRING_NAMES =
       Set.of("org.apache.kafka.connect.storage.StringConverter", "StringConverter", "String");
@@ -50,6 +54,21 @@ final class ConverterCheck {
     return Stream.of("key", "value", "header")
         .filter(part -> STRING_NAMES.contains(getName(properties, part + ".converter")))
         .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /**
+   * Returns the absent {@code replace.null.with.default} settings of each {@link
+   * ExactJsonConverter} that reads schemas. Release 0.3.0 replaced nulls without that setting.
+   */
+  static List<String> findAbsentNullSettings(Map<String, ?> properties) {
+    return Stream.of("key.converter", "value.converter")
+        .filter(converter -> EXACT_JSON_NAMES.contains(getName(properties, converter)))
+        .filter(
+            converter ->
+                !getName(properties, converter + ".schemas.enable").equalsIgnoreCase("false"))
+        .map(converter -> converter + ".replace.null.with.default")
+        .filter(setting -> !properties.containsKey(setting))
+        .toList();
   }
 
   private static String getName(Map<String, ?> properties, String setting) {

@@ -89,15 +89,17 @@ public final class ExactJsonConverter implements Converter, Versioned {
   public void configure(Map<String, ?> settings, boolean isKey) {
     Map<String, Object> typedSettings = new HashMap<>(settings);
     typedSettings.put(JsonConverterConfig.TYPE_CONFIG, isKey ? "key" : "value");
-    // Unlike in Kafka's converter, a null stays null by default.
-    typedSettings.putIfAbsent(JsonConverterConfig.REPLACE_NULL_WITH_DEFAULT_CONFIG, false);
     JsonConverterConfig config = new JsonConverterConfig(typedSettings);
     byte[] schemaContent = config.schemaContent();
     fixedDefinition = schemaContent == null ? null : parseJson(DECIMAL_JSON, schemaContent);
+    // Without the setting, a null stays null, unlike in Kafka's converter.
+    boolean isExplicit = settings.containsKey(JsonConverterConfig.REPLACE_NULL_WITH_DEFAULT_CONFIG);
     schemaReader =
         config.schemasEnabled()
             ? new SchemaReader(
-                config.replaceNullWithDefault(), /* ignoresUnknownFields= */ schemaContent != null)
+                /* replacesNull= */ isExplicit && config.replaceNullWithDefault(),
+                /* replacesAbsent= */ config.replaceNullWithDefault(),
+                /* ignoresUnknownFields= */ schemaContent != null)
             : null;
     // With false, Kafka's converter would refuse an absent required field that has a default.
     typedSettings.put(JsonConverterConfig.REPLACE_NULL_WITH_DEFAULT_CONFIG, true);

@@ -3,6 +3,7 @@ package io.rowshard.kafka;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.RowMutations;
+import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,9 @@ final class PendingRecord {
 
   /** The latest write of {@link #mutation}. */
   @Nullable CompletableFuture<WriteResult> attempt;
+
+  /** The rejection whose marker has failed. {@link RejectionRecorder} sets it in a callback. */
+  volatile @Nullable WriteException unrecordedRejection;
 
   /** Retains the bytes of {@code source} only if {@code isReportable}, for its dead letter. */
   PendingRecord(SinkRecord source, Mutation mutation, boolean isReportable) {

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.errors.DataException;
@@ -33,7 +32,7 @@ final class RecordMapper {
   private static final String NEEDS_EXACTLY_ONCE =
       "an increment or append needs " + SinkConfig.EXACTLY_ONCE + "=true";
 
-  private final Set<String> decodedParts;
+  private final Map<String, ?> properties;
   private final Template table;
   private final Template operation;
   private final @Nullable Operation constantOperation;
@@ -49,8 +48,8 @@ final class RecordMapper {
 
   /** Throws a {@link ConfigException} that names an invalid setting. */
   RecordMapper(SinkConfig config) {
-    decodedParts = ConverterCheck.findDecodedParts(config.originals());
-    wholeValue = new Template(SinkConfig.COLUMNS, "${value}", Notation.CELL, decodedParts);
+    properties = config.originals();
+    wholeValue = new Template(SinkConfig.COLUMNS, "${value}", Notation.CELL, properties);
     table = parseTemplate(config, SinkConfig.TABLE);
     operation = parseTemplate(config, SinkConfig.OPERATION);
     constantOperation = findOperation(operation.getText());
@@ -214,7 +213,7 @@ final class RecordMapper {
     }
     String text =
         separatorIndex < 0 ? "${value." + name + "}" : entry.substring(separatorIndex + 1).strip();
-    if (columns.put(name, new Template(SinkConfig.COLUMNS, text, Notation.CELL, decodedParts))
+    if (columns.put(name, new Template(SinkConfig.COLUMNS, text, Notation.CELL, properties))
         != null) {
       throw new ConfigException(SinkConfig.COLUMNS, entry, "the column is listed twice");
     }
@@ -285,6 +284,6 @@ final class RecordMapper {
   }
 
   private Template parseTemplate(SinkConfig config, String setting) {
-    return new Template(setting, config.getString(setting), Notation.KEY, decodedParts);
+    return new Template(setting, config.getString(setting), Notation.KEY, properties);
   }
 }

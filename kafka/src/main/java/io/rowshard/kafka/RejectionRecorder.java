@@ -31,8 +31,15 @@ final class RejectionRecorder {
     this.writer = writer;
   }
 
-  /** Writes {@code mutation}. If the future reports it as invalid, no replay can apply it. */
-  CompletableFuture<WriteResult> startWrite(Mutation mutation) {
+  /** Writes {@code record}. If the future reports that its row rejects it, that is final. */
+  CompletableFuture<WriteResult> startWrite(PendingRecord record) {
+    WriteException rejection = record.unrecordedRejection;
+    if (rejection != null) {
+      // Only the first write of an attempt has its turn in the ThrottleQueue.
+      record.unrecordedRejection = null;
+      return recordRejection(record, rejection);
+    }
+    Mutation mutation = record.mutation;
     CompletableFuture<WriteResult> write = writer.apply(mutation);
     if (!(mutation instanceof Increment || mutation instanceof Append)) {
       return write;
@@ -42,14 +49,15 @@ final class RejectionRecorder {
           WriteException failure = WriteScheduler.unwrapFailure(thrown);
           return isRejection(failure, ErrorCode.INVALID_ARGUMENT)
                   || isRejection(failure, ErrorCode.KEY_CONFLICT)
-              ? recordRejection(mutation, failure)
+              ? recordRejection(record, failure)
               : write;
         });
   }
 
   /** After {@code KEY_CONFLICT}, this only finds out whether an earlier delivery was rejected. */
   private CompletableFuture<WriteResult> recordRejection(
-      Mutation mutation, WriteException rejection) {
+      PendingRecord record, WriteException rejection) {
+    Mutation mutation = record.mutation;
     boolean isConflict = rejection.getCode() == ErrorCode.KEY_CONFLICT;
     return writer
         .apply(createMarker(mutation))
@@ -64,11 +72,13 @@ final class RejectionRecorder {
                 // Another owner of the partition may have applied the mutation meanwhile.
                 return isConflict ? failedFuture(rejection) : writer.apply(mutation);
               }
-              // An invalid row key, idempotency key or event time is invalid in every replay too.
-              boolean isFinal =
-                  isRejection(failure, ErrorCode.INVALID_ARGUMENT)
-                      || isRejection(failure, ErrorCode.KEY_EXPIRED);
-              return failedFuture(isFinal ? rejection : failure);
+              // No marker is possible with an invalid row key, idempotency key or event time.
+              if (isRejection(failure, ErrorCode.INVALID_ARGUMENT)
+                  || isRejection(failure, ErrorCode.KEY_EXPIRED)) {
+                return failedFuture(rejection);
+              }
+              record.unrecordedRejection = rejection;
+              return failedFuture(failure);
             });
   }
 

@@ -99,7 +99,7 @@ public final class RowshardSinkTask extends SinkTask {
             // A task that stops instead can apply the record after its row is repaired.
             config.toleratesErrors()
                 ? new RejectionRecorder(this::startWrite)::startWrite
-                : this::startWrite,
+                : record -> startWrite(record.mutation),
             writer::isThrottled,
             (record, failure) -> {
               hasRetainedFailures = true;

@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Converts parsed JSON to the types of its schema, or throws a {@link DataException} if they cannot
  * hold it. A floating-point type may round. Kafka's converter must have accepted the document.
  *
- * @param replacesNull whether a null becomes its schema's default, as an absent field always does
+ * @param replacesNull whether a null becomes its schema's default
+ * @param replacesAbsent whether an absent optional field does, as a required one always does
  * @param ignoresUnknownFields whether a struct may have fields that its schema lacks
  */
-record SchemaReader(boolean replacesNull, boolean ignoresUnknownFields) {
+record SchemaReader(boolean replacesNull, boolean replacesAbsent, boolean ignoresUnknownFields) {
   /** {@code definition} is the JSON of {@code schema}, whose default Kafka may have truncated. */
   @Nullable Object readValue(
       Schema schema, @Nullable Object definition, @Nullable Object json, String path) {
@@ -91,7 +92,7 @@ record SchemaReader(boolean replacesNull, boolean ignoresUnknownFields) {
       String fieldPath = path + '.' + field.name();
       struct.put(
           field,
-          json.containsKey(field.name())
+          json.containsKey(field.name()) || (!replacesAbsent && field.schema().isOptional())
               ? readValue(field.schema(), fieldDefinition, json.get(field.name()), fieldPath)
               : readDefault(field.schema(), fieldDefinition, fieldPath));
     }

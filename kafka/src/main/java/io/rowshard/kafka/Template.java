@@ -5,9 +5,11 @@ import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.header.Header;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -33,17 +35,19 @@ final class Template {
   private final String description;
   private final Notation notation;
   private final Set<String> decodedParts;
+  private final List<String> absentNullSettings;
   private final List<Segment> segments = new ArrayList<>();
   private final Set<Source> sources = EnumSet.noneOf(Source.class);
 
   /**
    * Parses {@code text}. A {@link ConfigException} names {@code setting}.
    *
-   * @param decodedParts those of "key", "value" and "header" that a {@code StringConverter} reads
+   * @param properties the connector's settings, which name its converters
    */
-  Template(String setting, String text, Notation notation, Set<String> decodedParts) {
+  Template(String setting, String text, Notation notation, Map<String, ?> properties) {
     this.notation = notation;
-    this.decodedParts = decodedParts;
+    decodedParts = ConverterCheck.findDecodedParts(properties);
+    absentNullSettings = ConverterCheck.findAbsentNullSettings(properties);
     this.setting = setting;
     this.text = text;
     description = setting + "=" + text;
@@ -169,9 +173,34 @@ final class Template {
     String fieldPath = String.join(".", path.subList(1, path.size()));
     return checkDecoding(
         path.get(0),
-        fieldPath.isEmpty()
-            ? reader
-            : record -> Values.findNestedField(reader.apply(record), fieldPath));
+        checkNulls(
+            isKey ? SinkRecord::keySchema : SinkRecord::valueSchema,
+            fieldPath.isEmpty(),
+            fieldPath.isEmpty()
+                ? reader
+                : record -> Values.findNestedField(reader.apply(record), fieldPath)));
+  }
+
+  /** Rejects a key whose JSON would differ from that of release 0.3.0 by a null. */
+  private Function<SinkRecord, @Nullable Object> checkNulls(
+      Function<SinkRecord, @Nullable Schema> schemaReader,
+      boolean isWholePart,
+      Function<SinkRecord, @Nullable Object> reader) {
+    if (notation != Notation.KEY || absentNullSettings.isEmpty()) {
+      return reader;
+    }
+    return record -> {
+      Object value = reader.apply(record);
+      Schema schema = schemaReader.apply(record);
+      if (value != null
+          && schema != null
+          && Values.hasNullWithDefault(isWholePart ? schema : null, value)) {
+        throw new DataException(
+            "%s: %s has a null that release 0.3.0 replaced by its schema's default, so a replay could count twice; set %s to true for the keys of that release, or to false to keep the null"
+                .formatted(this, Values.quote(value), String.join(" and ", absentNullSettings)));
+      }
+      return value;
+    };
   }
 
   /** {@code StringConverter} replaces bytes that are not text, so distinct values become equal. */

@@ -5,8 +5,10 @@ import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Collection;
 import java.util.Date;
 import java.util.Map;
+import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.DataException;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,24 @@ final class Values {
       value = nested != null ? nested : value;
     }
     return value;
+  }
+
+  /** Returns whether {@code value} is or contains a null whose schema has a default or is null. */
+  static boolean hasNullWithDefault(@Nullable Schema schema, @Nullable Object value) {
+    if (value == null) {
+      return schema == null || schema.defaultValue() != null;
+    }
+    if (value instanceof Struct struct) {
+      return struct.schema().fields().stream()
+          .anyMatch(
+              field -> hasNullWithDefault(field.schema(), struct.getWithoutDefault(field.name())));
+    }
+    Object elements = value instanceof Map<?, ?> map ? map.values() : value;
+    return elements instanceof Collection<?> collection
+        && collection.stream()
+            .anyMatch(
+                element ->
+                    hasNullWithDefault(schema == null ? null : schema.valueSchema(), element));
   }
 
   /** Returns {@code value} as an integer, or throws an error that names {@code source}. */

@@ -88,7 +88,7 @@ final class WriteScheduler {
     }
   }
 
-  private final Function<Mutation, CompletableFuture<WriteResult>> writer;
+  private final Function<PendingRecord, CompletableFuture<WriteResult>> writer;
   private final FailureHandler failureHandler;
   private final ThrottleQueue throttleQueue;
   private final LongSupplier nanoClock;
@@ -104,7 +104,7 @@ final class WriteScheduler {
 
   /** Creates a scheduler whose {@code writer} applies the writes of a row in the calls' order. */
   WriteScheduler(
-      Function<Mutation, CompletableFuture<WriteResult>> writer,
+      Function<PendingRecord, CompletableFuture<WriteResult>> writer,
       Predicate<String> isThrottled,
       FailureHandler failureHandler,
       LongSupplier nanoClock) {
@@ -242,7 +242,7 @@ final class WriteScheduler {
             });
         return;
       }
-      CompletableFuture<WriteResult> attempt = writer.apply(pending.mutation);
+      CompletableFuture<WriteResult> attempt = writer.apply(pending);
       pending.attempt = attempt;
       row.sent.add(row.unsent.remove());
       var unused = attempt.handle((result, thrown) -> completions.add(row));

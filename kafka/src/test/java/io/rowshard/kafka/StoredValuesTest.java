@@ -216,6 +216,52 @@ final class StoredValuesTest {
         .containsEntry("empty", "1");
   }
 
+  /** Release 0.3.0 stored what Kafka's converter returns. */
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "false"})
+  void explicitNullSettingActsAsInKafkasConverter(String isReplaced) {
+    Map<String, String> settings = Map.of("replace.null.with.default", isReplaced);
+    String document = createEnvelope("{'type':'int8','optional':true,'default':5}", "null");
+    for (String payload : List.of("{}", "{'v':null}", "{'v':1}")) {
+      String text = document.replace("{'v':null}", payload);
+
+      Object value = convertValue(new ExactJsonConverter(), settings, text).value();
+
+      assertThat(value).isEqualTo(convertValue(new JsonConverter(), settings, text).value());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "{'type':'struct','fields':[{'field':'a',%s}]} | {'a':null}",
+        "{'type':'array','items':{%s}} | [null]",
+        "{'type':'map','keys':{'type':'string'},'values':{%s}} | {'a':null}"
+      })
+  void keyWithAFormerlyReplacedNullNeedsAnExplicitSetting(String schema, String json) {
+    String nullable = "'type':'int8','optional':true";
+    SinkRecord record =
+        convertJson(createEnvelope(schema.formatted(nullable + ",'default':5"), json));
+    String schemas = "value.converter.schemas.enable=true";
+    String setting = "value.converter.replace.null.with.default";
+    String rowKey = "rowshard.row.key=${value}";
+
+    assertInvalid(record, setting, schemas, rowKey);
+    assertInvalid(record, setting, schemas, "rowshard.row.key=a/${value.v}");
+    assertInvalid(record, setting, schemas, "rowshard.idempotency.key=${value.v}/${position}");
+
+    assertThat(getCells(record, schemas).get("v")).contains("null");
+    assertThat(mapRecord(record, schemas, rowKey, setting + "=false").getRowKey())
+        .asString(UTF_8)
+        .contains("null");
+    SinkRecord withoutDefault = convertJson(createEnvelope(schema.formatted(nullable), json));
+    assertThat(mapRecord(withoutDefault, schemas, rowKey).getRowKey())
+        .asString(UTF_8)
+        .contains("null");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"{'a.b.c':1}", "{'a':{'b':{'c':1}}}", "{'a.b':{'c':1}}", "{'a':{'b.c':1}}"})

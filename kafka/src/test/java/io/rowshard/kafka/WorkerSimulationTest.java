@@ -109,6 +109,48 @@ final class WorkerSimulationTest {
     assertSoftly(softly -> softly.assertThat(simulation.table.appliedKeys).isEmpty());
   }
 
+  @Test
+  void rejectionIsRecordedUnderAQuotaThatAdmitsOneWriteAtATime() {
+    Simulation simulation = new Simulation(0);
+    simulation.refusesCallbackWrites = true;
+
+    simulation.runWithoutFaults();
+
+    assertThat(simulation.refusedWriteCount).isPositive();
+    assertThat(simulation.deadLetters).isEqualTo(simulation.expectedDeadLetters);
+    assertThat(simulation.table.values).isEqualTo(simulation.expectedValues);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void recordWithAFutureEventTimeHasNoEffectInAReplay() {
+    Simulation simulation = new Simulation(0);
+    simulation.maxEventTimeMillis = 0;
+    simulation.runWithoutFaults();
+    assertThat(simulation.deadLetters).hasSize(PARTITIONS.size() * RECORD_COUNT);
+    simulation.maxEventTimeMillis = Long.MAX_VALUE;
+    simulation.committedOffsets.clear();
+
+    simulation.runWithoutFaults();
+
+    assertSoftly(softly -> softly.assertThat(simulation.table.appliedKeys).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void uncommittedRecordIsNotAppliedAgainAfterAChangeOfTheMapping() {
+    Simulation simulation = new Simulation(0);
+    simulation.runWithoutFaults();
+    Set<String> appliedKeys = Set.copyOf(simulation.table.appliedKeys);
+    simulation.committedOffsets.clear();
+    simulation.idempotencyKey = "changed-${position}";
+
+    // A fix may stop the task instead.
+    var unused = catchThrowable(simulation::runWithoutFaults);
+
+    assertSoftly(softly -> softly.assertThat(simulation.table.appliedKeys).isEqualTo(appliedKeys));
+  }
+
   private record Write(Mutation mutation, CompletableFuture<WriteResult> future) {}
 
   private static final class Simulation implements MutationWriter, Time {
@@ -125,6 +167,14 @@ final class WorkerSimulationTest {
     private ModelConsumer consumer;
     private WorkerTaskDriver driver;
     private Transformation<SinkRecord> transformation = new RegexRouter<>();
+    private String idempotencyKey = SinkConfig.DEFAULT_IDEMPOTENCY_KEY;
+    private long maxEventTimeMillis = Long.MAX_VALUE;
+
+    /** Whether the task's thread takes all of a quota before a write's callback can use it. */
+    private boolean refusesCallbackWrites;
+
+    private boolean isInCallback;
+    private int refusedWriteCount;
     private boolean isTableAbsent;
     private boolean hasFaults = true;
     private boolean isOutage;
@@ -222,6 +272,7 @@ final class WorkerSimulationTest {
               "rowshard.operation=${value.operation}",
               "rowshard.table=${key}",
               "rowshard.columns=v",
+              "rowshard.idempotency.key=" + idempotencyKey,
               "rowshard.buffer.bytes=6000");
       // Each reading of the clock ends the task's current wait or backoff.
       var task = new RowshardSinkTask(config -> this, () -> taskNanos += SECONDS.toNanos(11));
@@ -274,7 +325,9 @@ final class WorkerSimulationTest {
         restartTask();
       }
       for (int count = random.nextInt(8); count > 0 && !isOutage && !writes.isEmpty(); count--) {
+        isInCallback = true;
         finishWrite(writes.remove());
+        isInCallback = false;
       }
     }
 
@@ -288,10 +341,7 @@ final class WorkerSimulationTest {
 
     private void finishWrite(Write write) {
       int outcome = hasFaults ? random.nextInt(20) : Integer.MAX_VALUE;
-      ErrorCode code =
-          outcome == 0
-              ? null
-              : isTableAbsent ? ErrorCode.TABLE_NOT_FOUND : table.applyMutation(write.mutation);
+      ErrorCode code = outcome == 0 ? null : applyMutation(write.mutation);
       if (outcome < 2) {
         failWrite(write, WriteStatus.UNKNOWN, ErrorCode.TIMEOUT);
       } else if (code != null) {
@@ -299,6 +349,13 @@ final class WorkerSimulationTest {
       } else {
         write.future.complete(WriteResult.EMPTY);
       }
+    }
+
+    private ErrorCode applyMutation(Mutation mutation) {
+      if (mutation.getEventTimeMillis() > maxEventTimeMillis) {
+        return ErrorCode.INVALID_ARGUMENT;
+      }
+      return isTableAbsent ? ErrorCode.TABLE_NOT_FOUND : table.applyMutation(mutation);
     }
 
     private static void failWrite(Write write, WriteStatus status, ErrorCode code) {
@@ -349,7 +406,12 @@ final class WorkerSimulationTest {
     @Override
     public CompletableFuture<WriteResult> startWrite(Mutation mutation) {
       Write write = new Write(mutation, new CompletableFuture<>());
-      writes.add(write);
+      if (refusesCallbackWrites && isInCallback) {
+        refusedWriteCount++;
+        failWrite(write, WriteStatus.NOT_APPLIED, ErrorCode.BUFFER_FULL);
+      } else {
+        writes.add(write);
+      }
       return write.future;
     }
 

@@ -80,7 +80,7 @@ final class WriteSchedulerTest {
     final Queue<Write> writes = new ArrayDeque<>();
     final WriteScheduler scheduler =
         new WriteScheduler(
-            this::addWrite,
+            record -> addWrite(record.mutation),
             table -> table.equals("throttled") && writes.size() >= 2,
             new FailurePolicy(false, false, false, false, null),
             () -> nowNanos);

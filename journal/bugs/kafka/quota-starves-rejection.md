@@ -1,0 +1,13 @@
+# A quota starves the marker of a rejected increment
+
+**Found by:** A model-run test of the sink's fixes.
+
+**Symptom:** With a quota of 30 rows/s and 2% rejected increments, the commits lagged the saved rows by about 1,000 records, instead of at most 80.
+
+**Cause:** The [marker](dead-letter-applies-in-replay.md) was written from a callback, past `ThrottleQueue`, so the client refused it. Each retry began with the increment again.
+
+**Fix:** After a failed marker, the record's next attempt begins with the marker.
+
+**Cost:** None.
+
+**Tests:** `WorkerSimulationTest.rejectionIsRecordedUnderAQuotaThatAdmitsOneWriteAtATime`.
