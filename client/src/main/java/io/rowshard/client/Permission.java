@@ -10,10 +10,9 @@ public enum Permission {
    */
   WRITE,
   /**
-   * Increments, appends, deletes of column ranges, and timestamps in a {@link Delete} or {@link
-   * RowMutations}, without {@link #READ}. Their outcomes reveal counters, and the names, lengths
-   * and timestamps of other cells. It needs {@link #WRITE}. Until an upgrade from 0.2.0 is
-   * finalized, every writer has it.
+   * Increments, appends, and deletes with a column range or a timestamp, without {@link #READ}.
+   * Their outcomes reveal counters, and the names, lengths and timestamps of other cells. It needs
+   * {@link #WRITE}. Until an upgrade from 0.2.0 is finalized, every writer has it.
    */
   UPDATE
 }

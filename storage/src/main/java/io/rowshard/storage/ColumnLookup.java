@@ -180,11 +180,15 @@ final class ColumnLookup {
     return true;
   }
 
-  /** Returns whether {@code laterCutoffMillis} would expire a cell that was found. */
-  boolean hasCellBelow(long laterCutoffMillis) {
+  /**
+   * Returns whether {@code laterCutoffMillis} would expire a cell that was found. It ignores those
+   * with a timestamp up to {@code maxIgnoredMillis}.
+   */
+  boolean hasCellBelow(long laterCutoffMillis, long maxIgnoredMillis) {
     return columns.stream()
         .limit(columnCount)
-        .anyMatch(column -> column.exists && column.expiryTimestampMillis < laterCutoffMillis);
+        .filter(column -> column.exists && column.timestampMillis > maxIgnoredMillis)
+        .anyMatch(column -> column.expiryTimestampMillis < laterCutoffMillis);
   }
 
   /** Returns the total size of each {@link Column#value}. */

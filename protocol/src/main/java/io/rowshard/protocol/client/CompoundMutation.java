@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.rowshard.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,25 @@ public record CompoundMutation(
     public boolean hasTimestamp() {
       return timestampMillis != MutationView.NO_TIMESTAMP;
     }
+
+    /**
+     * Returns whether the stored cells can make this step fail or wait. The connectors use the
+     * delete of an empty column range as a step without effect.
+     */
+    public boolean revealsCells() {
+      return switch (kind) {
+        case PUT, DELETE_ROW -> false;
+        case INCREMENT, APPEND -> true;
+        case DELETE, DELETE_EXACT -> hasTimestamp();
+        case DELETE_RANGE, DELETE_RANGE_EXACT ->
+            operand.length == 0 || !Arrays.equals(column, operand);
+      };
+    }
+  }
+
+  /** Returns whether the outcome can depend on the stored cells. */
+  public boolean revealsCells() {
+    return check != null || steps.stream().anyMatch(Step::revealsCells);
   }
 
   /** The ordinal is the ID. */

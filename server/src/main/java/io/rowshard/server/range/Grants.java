@@ -6,15 +6,13 @@ import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.proto.TableOptions;
 import io.rowshard.runtime.PeerIdentity;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which tables a certificate may read and write. Admins and nodes may use every table. */
 public final class Grants {
   private static final String UPDATE = "an increment or append";
-  private static final String ROW_READ =
-      "a delete of a column range, or a timestamp in a delete or RowMutations,";
+  private static final String ROW_READ = "a delete with a column range or a timestamp";
 
   private Grants() {}
 
@@ -32,7 +30,7 @@ public final class Grants {
    * Returns why a {@code caller} that may write {@code table} may not see the outcome of {@code
    * mutation}, which must be valid, or null if it may. A condition and the cells that an append
    * returns reveal any cell. An increment or append reveals a counter or a cell's length, also by
-   * its errors. A step with a column range or a timestamp reads the row too, and whether it fails
+   * its errors. A delete with a column range or a timestamp reads the row too, and whether it fails
    * reveals the names and timestamps of cells.
    */
   public static @Nullable String findResultDenial(
@@ -51,16 +49,9 @@ public final class Grants {
     if (appends || hasStep(compound, CompoundMutation.Kind.INCREMENT)) {
       return findUpdateDenial(caller, table, UPDATE);
     }
-    return isBlindWriter(caller, table) && compound.steps().stream().anyMatch(Grants::readsRow)
+    return isBlindWriter(caller, table) && compound.revealsCells()
         ? findUpdateDenial(caller, table, ROW_READ)
         : null;
-  }
-
-  /** The connectors use the delete of an empty column range as a step without effect. */
-  private static boolean readsRow(CompoundMutation.Step step) {
-    return step.kind().hasColumnRange()
-        ? step.operand().length == 0 || !Arrays.equals(step.column(), step.operand())
-        : step.hasTimestamp();
   }
 
   private static boolean isBlindWriter(PeerIdentity caller, TableInfo table) {

@@ -17,6 +17,7 @@ import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
 import io.rowshard.client.ReadOptions;
+import io.rowshard.client.RowMutations;
 import io.rowshard.client.RowshardException;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.WriteException;
@@ -157,6 +158,19 @@ final class TimeConfirmationScenarioTest {
     return simulation
         .await(client.write(new Increment(table, rowKey).add("count", 1)))
         .getLong("count");
+  }
+
+  /** The write grant alone permits this mutation, so its outcome must not depend on the cell. */
+  @Test
+  void timestampedPutStepReplacesADisputedCell() {
+    restartWithGap(ClusterVersion.LATEST);
+    Put put = createPut("recent").timestamp(writeMillis + GAP.toMillis());
+
+    assertUnconfirmed(client.write(new RowMutations(TABLE, KEY).add(createAppend("b")).add(put)));
+    simulation.await(client.write(new RowMutations(TABLE, KEY).add(put)));
+
+    confirmTime();
+    assertThat(scenario.readText("value")).isEqualTo("recent");
   }
 
   @Test

@@ -92,7 +92,9 @@ final class WriteGrantScenarioTest {
             new Delete(TABLE, KEY).addRange(toBytes("a"), toBytes("b")),
             new Delete(TABLE, KEY).maxTimestamp(1),
             new Delete(TABLE, KEY).add("a").exactTimestamp(1),
-            new RowMutations(TABLE, KEY).add(timestampedPut));
+            new RowMutations(TABLE, KEY)
+                .add(new Delete(TABLE, KEY).maxTimestamp(1))
+                .add(timestampedPut));
 
     mutations.forEach(mutation -> assertIsDenied(scenario.client.write(mutation)));
     scenario.simulation.await(scenario.client.write(timestampedPut));
@@ -103,6 +105,22 @@ final class WriteGrantScenarioTest {
       mutations.forEach(mutation -> scenario.simulation.await(scenario.client.write(mutation)));
       scenario.simulation.await(revoke("writer", permission));
     }
+  }
+
+  @Test
+  void timestampedPutsOfImportsAndGatewaysNeedOnlyWrite() {
+    startWithWriter(ClusterVersion.LATEST);
+    long nowMillis = scenario.observerProcess.getWallClockMillis();
+    Put put = new Put(TABLE, KEY).add("plain", nowMillis, KEY);
+
+    for (Mutation mutation :
+        List.of(
+            new RowMutations(TABLE, KEY).add(put).idempotencyKey(KEY),
+            new RowMutations(TABLE, KEY).add(new Delete(TABLE, KEY).add("plain")).add(put))) {
+      scenario.simulation.await(scenario.client.write(mutation));
+    }
+
+    assertThat(scenario.readRow().getTimestamp("plain")).isEqualTo(nowMillis);
   }
 
   @Test
