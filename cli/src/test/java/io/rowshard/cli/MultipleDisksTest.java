@@ -87,8 +87,8 @@ final class MultipleDisksTest {
       Processes.killAll(supervisor.children().toList());
       incrementCounters(client, 4);
     }
-    assertThat(supervisor.waitFor(TIMEOUT.toSeconds(), SECONDS)).isTrue();
-    assertThat(supervisor.exitValue()).isNotZero();
+    waitUntilReady(0);
+    assertThat(waitUntilReady(2)).isNotEqualTo(otherPid);
   }
 
   @Test

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +43,10 @@ record QuorumReport(List<Member> members) {
   static Optional<QuorumReport> fetchReport(ClientOptions options, ElectionRequest request)
       throws IOException {
     TlsCredentials credentials = options.loadCredentials();
-    List<Member> members = new ArrayList<>();
+    List<Member> members;
     try (NettyRuntime runtime = NettyRuntime.create("status", NettyRuntime::halt)) {
       List<Address> coordinators = findCoordinators(options.listBootstrapServers(), credentials);
-      for (Address address : coordinators) {
-        members.add(queryMember(runtime, credentials, coordinators, address, request));
-      }
+      members = queryMembers(runtime, credentials, coordinators, request);
     }
     boolean hasQuorum =
         members.stream()
@@ -91,7 +88,24 @@ record QuorumReport(List<Member> members) {
     return List.of();
   }
 
-  private static Member queryMember(
+  /**
+   * Calls all coordinators at once. A declaration lasts for one attempt of an election, which is
+   * shorter than the timeout of a call to a silent coordinator.
+   */
+  static List<Member> queryMembers(
+      NettyRuntime runtime,
+      @Nullable TlsCredentials credentials,
+      List<Address> coordinators,
+      ElectionRequest request)
+      throws IOException {
+    List<CompletableFuture<Member>> queries = new ArrayList<>();
+    for (Address address : coordinators) {
+      queries.add(queryMember(runtime, credentials, coordinators, address, request));
+    }
+    return queries.stream().map(CompletableFuture::join).toList();
+  }
+
+  private static CompletableFuture<Member> queryMember(
       NettyRuntime runtime,
       @Nullable TlsCredentials credentials,
       List<Address> coordinators,
@@ -107,15 +121,19 @@ record QuorumReport(List<Member> members) {
               return new RpcChannel(runtime.getEventLoop(), network, address)
                   .call(Methods.ELECTION, request, TIMEOUT_NANOS);
             });
-    try {
-      ElectionStatus status = response.join();
-      return new Member(
-          address,
-          status.getDelayReason().isEmpty() ? "in a quorum" : "waiting: " + status.getDelayReason(),
-          status);
-    } catch (CompletionException e) {
-      return new Member(address, "down: " + Throwables.getRootCause(e).getMessage(), null);
-    }
+    return response
+        .thenApply(
+            status ->
+                new Member(
+                    address,
+                    status.getDelayReason().isEmpty()
+                        ? "in a quorum"
+                        : "waiting: " + status.getDelayReason(),
+                    status))
+        .exceptionally(
+            failure ->
+                new Member(
+                    address, "down: " + Throwables.getRootCause(failure).getMessage(), null));
   }
 
   /**

@@ -35,6 +35,7 @@ final class ServerSupervisor {
 
   // Guarded by this.
   private final Set<Process> processes = new HashSet<>();
+  private final Set<Integer> startableInstances = new HashSet<>();
   private boolean isStopping;
 
   /** {@code command} starts one server once the flag {@code --instance} is added. */
@@ -42,7 +43,7 @@ final class ServerSupervisor {
     this.command = command;
   }
 
-  /** Returns the exit code of the last server once none runs, which is a machine's failure. */
+  /** Returns the last exit code once the latest start of every server has been refused. */
   int runServers(List<Integer> instances) throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stopServers));
     synchronized (this) {
@@ -78,6 +79,7 @@ final class ServerSupervisor {
     arguments.addAll(List.of("--instance=" + instance, SUPERVISED_FLAG));
     Process process = new ProcessBuilder(arguments).redirectErrorStream(true).start();
     processes.add(process);
+    startableInstances.add(instance);
     return process;
   }
 
@@ -91,7 +93,7 @@ final class ServerSupervisor {
           restartCount = 0;
         }
         long delayNanos = RESTART_BACKOFF.getDelayNanos(restartCount);
-        if (!recordExit(process, exitCode)) {
+        if (!recordExit(instance, process, exitCode)) {
           return;
         }
         printLine(
@@ -123,10 +125,15 @@ final class ServerSupervisor {
   }
 
   /** Returns whether the server should restart. */
-  private synchronized boolean recordExit(Process process, int exitCode) {
+  private synchronized boolean recordExit(int instance, Process process, int exitCode) {
     processes.remove(process);
     notifyAll();
-    if (processes.isEmpty()) {
+    // These codes report a refused start. A signal and an abort have others.
+    if (exitCode == ExitCode.SOFTWARE || exitCode == ExitCode.USAGE) {
+      startableInstances.remove(instance);
+    }
+    if (startableInstances.isEmpty()) {
+      printLine(instance, "exited with status=%d, and no server can start".formatted(exitCode));
       isStopping = true;
       lastExitCode.complete(exitCode);
     }
