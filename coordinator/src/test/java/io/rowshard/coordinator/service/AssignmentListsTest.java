@@ -1,7 +1,9 @@
 package io.rowshard.coordinator.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
@@ -13,6 +15,7 @@ import io.rowshard.protocol.proto.AssignmentList;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.protocol.proto.TableInfo;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +23,8 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class AssignmentListsTest {
   private static final int RANGE_COUNT = 2_500;
@@ -83,6 +88,29 @@ class AssignmentListsTest {
     }
 
     assertThat(tags).hasSizeBetween(450, 500);
+  }
+
+  /** The owner receives the list whenever its tag has changed, and one commit opens 24 ranges. */
+  @Test
+  @ExpectedToFail(
+      value = "While a list omits records, each commit changes its tag",
+      withExceptions = MultipleFailuresError.class)
+  void eachRecordIsSentAtMostAFewTimes() {
+    Log log = createRangesWithLongKeys();
+    Set<Long> tags = new HashSet<>();
+    List<Long> sentRecordCounts = new ArrayList<>();
+
+    for (List<Range> committedRanges : Lists.partition(List.copyOf(log.ranges), 24)) {
+      long tag = AssignmentLists.computeTag(metadata, log);
+      if (tags.add(tag)) {
+        sentRecordCounts.add(countRecords(AssignmentLists.buildList(metadata, log, tag)));
+      }
+      committedRanges.forEach(this::openRange);
+    }
+
+    long sentRecordCount = sentRecordCounts.stream().mapToLong(Long::longValue).sum();
+    assertThat(sentRecordCount).isGreaterThanOrEqualTo(RANGE_COUNT);
+    assertSoftly(softly -> softly.assertThat(sentRecordCount).isLessThan(3L * RANGE_COUNT));
   }
 
   /** An owner drops each unlisted range, with the pending records that it has acknowledged. */

@@ -2,8 +2,10 @@ package io.rowshard.coordinator.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.coordinator.metadata.MetadataKeys;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.proto.ClusterRecord;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -11,6 +13,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class MetadataDigestTest {
   private static final String DIGEST_HEX = "01" + "00000005" + "f6830701ff4659c0";
@@ -93,6 +97,28 @@ class MetadataDigestTest {
     nodes.put(MetadataTree.DIGEST, digest.encode());
 
     assertThat(digest.encode()).startsWith(2).isEqualTo(MetadataDigest.verifyNodes(nodes).encode());
+  }
+
+  /**
+   * A leader logs this transaction before it commits, so it may remain in the directory of a
+   * cluster that was never finalized. The previous release refuses a digest of a later format.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "One transaction raises the cluster version and the format of the digest",
+      withExceptions = MultipleFailuresError.class)
+  void finalizingTransactionKeepsThePreviousFormat() {
+    int version = ClusterVersion.LATEST.getNumber();
+    ClusterRecord.Builder cluster = ClusterRecord.newBuilder().setClusterVersion(version - 1);
+    MetadataDigest digest = MetadataDigest.verifyNodes(nodes);
+    digest.updateNode(MetadataKeys.CLUSTER, cluster.build().toByteArray());
+
+    digest.updateNode(
+        MetadataKeys.CLUSTER, cluster.setClusterVersion(version).build().toByteArray());
+
+    int format = digest.encode()[0];
+    assertThat(format).isBetween(1, version);
+    assertSoftly(softly -> softly.assertThat(format).isLessThan(version));
   }
 
   private void assertDamaged() {
