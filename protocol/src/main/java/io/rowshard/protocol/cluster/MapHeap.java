@@ -8,8 +8,8 @@ import io.rowshard.protocol.proto.TableOptions;
  * {@link RangeHeap}, it does not shrink when servers are added.
  */
 public final class MapHeap {
-  /** A row of the route index, which exists twice while the index is compacted. */
-  private static final int BYTES_PER_ROUTE = 160;
+  /** A row of the route index, and its share of the free and replaced rows. */
+  private static final int BYTES_PER_ROUTE = 100;
 
   /** The decoded entry, its indexes, and the table's load counters. */
   private static final int BYTES_PER_TABLE = 1 << 10;
@@ -20,13 +20,14 @@ public final class MapHeap {
   /** A throttle and its meters. */
   private static final int BYTES_PER_QUOTA = 8 << 10;
 
-  /** The map holds keys and tables once. The other copy is for replaced rows and updates. */
-  private static final int COPY_COUNT = 2;
+  /** The map holds a table once. The other copy is for an update in transit. */
+  private static final int TABLE_COPY_COUNT = 2;
 
   private MapHeap() {}
 
+  /** The keys of replaced rows add up to half, because the index compacts at a quarter of this. */
   public static long estimateRouteBytes(int routeCount, long keyBytes) {
-    return (long) routeCount * BYTES_PER_ROUTE + COPY_COUNT * keyBytes;
+    return (long) routeCount * BYTES_PER_ROUTE + keyBytes + keyBytes / 2;
   }
 
   public static long estimateTableBytes(TableInfo table) {
@@ -40,6 +41,6 @@ public final class MapHeap {
             + table.getExpiryPausesCount();
     return BYTES_PER_TABLE
         + (table.hasQuota() ? BYTES_PER_QUOTA : 0)
-        + COPY_COUNT * (table.getSerializedSize() + elementCount * BYTES_PER_LIST_ELEMENT);
+        + TABLE_COPY_COUNT * (table.getSerializedSize() + elementCount * BYTES_PER_LIST_ELEMENT);
   }
 }

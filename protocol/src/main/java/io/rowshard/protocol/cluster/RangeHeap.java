@@ -13,17 +13,17 @@ public final class RangeHeap {
   /** An open run has a summary, a footer and a garbage estimate of about 2 KiB. */
   public static final long BYTES_PER_RUN = 4 << 10;
 
-  /**
-   * The copies of a packed manifest or its file IDs. An owner holds a range's bounds once; the
-   * other two are for assignments in transit, which are encoded and decoded.
-   */
+  /** An owner holds a range's bounds once. The other copy is for assignments in transit. */
+  private static final int BOUND_COPY_COUNT = 2;
+
+  /** The copies of a packed manifest or its file IDs. */
   private static final int COPY_COUNT = 3;
 
   private RangeHeap() {}
 
   /** Returns the heap of {@code rangeCount} empty ranges, whose bounds total {@code keyBytes}. */
   public static long estimateEmptyRangeBytes(int rangeCount, long keyBytes) {
-    return rangeCount * BYTES_PER_TABLE_RANGE + COPY_COUNT * keyBytes;
+    return rangeCount * BYTES_PER_TABLE_RANGE + BOUND_COPY_COUNT * keyBytes;
   }
 
   public static long estimateTableRangeBytes(RangeRecord record) {

@@ -115,7 +115,7 @@ class ClusterMapHeapTest {
         putRoute(map, 1 + index % LONG_KEY_COUNT, KEY_BYTES);
       }
       assertLongKeys(map, LONG_KEY_COUNT);
-      assertThat(map.estimateHeapBytes()).isBetween(16_000_000L, 20_000_000L);
+      assertThat(map.estimateHeapBytes()).isBetween(10_000_000L, 14_000_000L);
     }
   }
 }

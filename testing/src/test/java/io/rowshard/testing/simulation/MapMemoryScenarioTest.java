@@ -43,13 +43,14 @@ final class MapMemoryScenarioTest {
 
   @ParameterizedTest
   @ValueSource(ints = {4, 16})
-  void keysOfAllRangesFitOneServerTwice(int serverCount) {
+  void keysOfAllRangesFitOneServerWithThoseOfReplacedRoutes(int serverCount) {
     startCluster(serverCount);
     List<byte[]> keys = OpenBugSteps.createKeys(3, 4096);
 
     int tableCount = countAdmitted(index -> scenario.getAdmin().createTable("t" + index, keys));
 
-    assertThat(2L * tableCount * keys.size() * 4096).isBetween(ADMITTED_BYTES / 4, ADMITTED_BYTES);
+    assertThat(tableCount * keys.size() * 4096L * 3 / 2)
+        .isBetween(ADMITTED_BYTES / 4, ADMITTED_BYTES);
     scenario.cluster.getServers().get(0).kill();
     scenario.simulation.await(scenario.getAdmin().dropTable("t0"));
     steps.saveRandomRows("t1", keys, 1);

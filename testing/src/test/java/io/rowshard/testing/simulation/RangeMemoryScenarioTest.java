@@ -18,12 +18,12 @@ import org.opentest4j.MultipleFailuresError;
 /** Servers whose ranges borrow session memory. */
 final class RangeMemoryScenarioTest {
   /**
-   * After the failover, a server's map takes 120 KiB, its ranges 200 KiB, and their marks 56 KiB of
+   * After the failover, a server's map takes 90 KiB, its ranges 170 KiB, and their marks 56 KiB of
    * its session pool of 102 KiB. Two runs each add 150 KiB, which must not shrink the pool if the
    * ranges fit.
    */
   @ParameterizedTest
-  @CsvSource({"632, 0, false", "256, 0, true", "376, 2, false"})
+  @CsvSource({"572, 0, false", "196, 0, true", "316, 2, false"})
   void rangesBeyondTheirMemoryShrinkTheSessionPool(
       long rangeKibibytes, int runCount, boolean expectsSpills) {
     Scenario scenario =
