@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
+import io.rowshard.protocol.KeyBound;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.GetMapRequest;
 import io.rowshard.protocol.proto.MapUpdate;
@@ -13,7 +14,6 @@ import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
-import io.rowshard.storage.memtable.KeyBound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

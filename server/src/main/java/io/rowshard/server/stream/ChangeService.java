@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.rowshard.protocol.KeyBound;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.cluster.TableExpiry;
@@ -43,7 +44,6 @@ import io.rowshard.storage.ChangeRead;
 import io.rowshard.storage.ChangeSource;
 import io.rowshard.storage.PositionAllocator;
 import io.rowshard.storage.StorageClock;
-import io.rowshard.storage.memtable.KeyBound;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

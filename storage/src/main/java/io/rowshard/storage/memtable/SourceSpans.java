@@ -3,6 +3,7 @@ package io.rowshard.storage.memtable;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
 import com.google.protobuf.ByteString;
+import io.rowshard.protocol.KeyBound;
 import io.rowshard.protocol.proto.SourceCursor;
 import io.rowshard.protocol.proto.SourceProgress;
 import io.rowshard.protocol.proto.SourceSpan;

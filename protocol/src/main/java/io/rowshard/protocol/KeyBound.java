@@ -1,8 +1,7 @@
-package io.rowshard.storage.memtable;
+package io.rowshard.protocol;
 
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
-import io.rowshard.protocol.ByteStrings;
 import java.util.Arrays;
 
 /** A row key as an endpoint of an interval. */
