@@ -1,6 +1,6 @@
 # A standby's reader kept its watermark after the primary's clocks were set back
 
-**Found by** a review of the code, and then reproduced in a scenario.
+**Found by** a model's review of the code, and then reproduced in a scenario.
 
 **How it showed.** After a setback of the primary by 10 minutes, a reader of the standby had a watermark 10 minutes above the timestamps of new changes.
 
