@@ -64,6 +64,9 @@ public final class ExpiryTime {
   /** The confirmed time, which {@link #target} never passes. Servers hold it for the next term. */
   private final ExtrapolatedTime limit;
 
+  /** The time of the servers' timestamps, which also advances while none of them runs. */
+  private final ExtrapolatedTime serverTime;
+
   private final Queue<Step> committedSteps = EvictingQueue.create(MAX_RECENT_STEP_COUNT);
   private long votedMillis;
 
@@ -91,6 +94,7 @@ public final class ExpiryTime {
     target = new ExtrapolatedTime(loop);
     target.setMillis(metadata.getExpiryTimeMillis());
     limit = new ExtrapolatedTime(loop);
+    serverTime = new ExtrapolatedTime(loop);
     earlierStepMillis = metadata.getRejectedStepMillis();
   }
 
@@ -193,7 +197,11 @@ public final class ExpiryTime {
    * The servers' timestamps have lagged by that step, which must not age the entries.
    */
   private void excludeTimestampLag() {
-    long serverMillis = clocks.findInheritedMillis();
+    long inheritedMillis = clocks.findInheritedMillis();
+    if (inheritedMillis != 0) {
+      serverTime.setMillis(inheritedMillis);
+    }
+    long serverMillis = serverTime.getMillis();
     long timestampMillis = Math.max(serverMillis, metadata.getExpiryTimeMillis());
     long timeMillis = target.getMillis();
     if (serverMillis != 0 && TimeGap.computeLengthMillis(timeMillis, timestampMillis) != 0) {

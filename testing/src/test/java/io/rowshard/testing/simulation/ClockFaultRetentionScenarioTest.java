@@ -128,6 +128,22 @@ final class ClockFaultRetentionScenarioTest {
   }
 
   @Test
+  void endOfASetbackWhileTheServersAreDownKeepsCells() {
+    setTimeToLive(TABLE);
+    simulation.await(admin.enableChangeStream(TABLE, LIFETIME));
+    jumpClocks(STEP.negated());
+    simulation.runFor(LIFETIME);
+    saveValue();
+    scenario.cluster.getServers().forEach(Node::kill);
+    simulation.runFor(ClockFaults.READING_LIFETIME);
+    jumpClocks(STEP);
+    scenario.cluster.getServers().forEach(Node::start);
+    simulation.runFor(Duration.ofSeconds(12));
+
+    verifyRecentValues();
+  }
+
+  @Test
   void restartWithFastClocksKeepsCells() {
     setTimeToLive(TABLE);
     simulation.await(admin.enableChangeStream(TABLE, LIFETIME));

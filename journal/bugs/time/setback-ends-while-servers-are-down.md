@@ -1,0 +1,13 @@
+# Rows expired early if a setback ended while all servers were down
+
+**Found by** a model-run test of the fixes of time, on real processes.
+
+**How it showed.** All clocks were set back for longer than a table's time to live of 70 s. The servers were stopped, the clocks corrected, and the servers started. Rows that were 34 s old were gone.
+
+**Cause.** The [pause for the return](end-of-setback-expires-rows.md) needed the time of a running server.
+
+**Fix.** The coordinator keeps the servers' last time, and advances it with its monotonic clock.
+
+**Remaining.** That time is not stored, so the return still ages these cells if the active coordinator also changes while all servers are down.
+
+**Test.** `ClockFaultRetentionScenarioTest.endOfASetbackWhileTheServersAreDownKeepsCells`.
