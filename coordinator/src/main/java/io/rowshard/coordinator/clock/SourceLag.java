@@ -28,13 +28,29 @@ public final class SourceLag {
         Math.max(
             TimeGap.computeLengthMillis(expiryTimeMillis, report.getTimeMillis()),
             report.getStoredStepMillis());
+    TableInfo source = report.getTable();
+    // The standby mirrors keys_expired_before_millis, which does not advance with the time.
+    long sourceCutoffMillis =
+        TableExpiry.computeChangeCutoffMillis(
+            source, report.getExpiryTimeMillis(), TableExpiry.getKeyRetentionMillis(source));
     return record.toBuilder()
         .setSourceExpiryLagMillis(lagMillis)
         .setSourceTimestampLagMillis(Math.min(lagMillis, timestampLagMillis))
         .setSourceKeyCutoffLeadMillis(
-            TableExpiry.computeKeyCutoffMillis(report.getTable(), report.getExpiryTimeMillis())
-                - TableExpiry.computeKeyCutoffMillis(standby, expiryTimeMillis))
+            sourceCutoffMillis - computeBaseCutoffMillis(standby, expiryTimeMillis))
         .build();
+  }
+
+  /**
+   * Returns the key cutoff with all pauses subtracted. The real cutoff jumps when it passes a
+   * pause, which a primary without that pause does not follow.
+   */
+  private static long computeBaseCutoffMillis(TableInfo standby, long expiryTimeMillis) {
+    // At this age, the cutoff precedes every pause.
+    long ageMillis = expiryTimeMillis;
+    return TableExpiry.computeChangeCutoffMillis(standby, expiryTimeMillis, ageMillis)
+        + ageMillis
+        - TableExpiry.getKeyRetentionMillis(standby);
   }
 
   /**
@@ -45,8 +61,7 @@ public final class SourceLag {
       TableInfo standby, StandbyRecord record, long expiryTimeMillis, long nowMillis) {
     // A copy omits the keys below the primary's cutoff, so their events must stay refused.
     long keyCutoffMillis =
-        TableExpiry.computeKeyCutoffMillis(standby, expiryTimeMillis)
-            + record.getSourceKeyCutoffLeadMillis();
+        computeBaseCutoffMillis(standby, expiryTimeMillis) + record.getSourceKeyCutoffLeadMillis();
     return addLagPauses(standby, record, expiryTimeMillis).toBuilder()
         .setKeysExpiredBeforeMillis(
             Math.max(standby.getKeysExpiredBeforeMillis(), Math.min(keyCutoffMillis, nowMillis)))
@@ -61,8 +76,8 @@ public final class SourceLag {
         .clearSourceTimestampLagMillis()
         .setSourceKeyCutoffLeadMillis(
             record.getSourceKeyCutoffLeadMillis()
-                + TableExpiry.computeKeyCutoffMillis(before, expiryTimeMillis)
-                - TableExpiry.computeKeyCutoffMillis(after, expiryTimeMillis))
+                + computeBaseCutoffMillis(before, expiryTimeMillis)
+                - computeBaseCutoffMillis(after, expiryTimeMillis))
         .build();
   }
 

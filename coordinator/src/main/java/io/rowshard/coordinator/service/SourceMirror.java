@@ -85,8 +85,13 @@ final class SourceMirror {
       completeRequest = request;
       completeMillis = Math.min(request.sendMillis, report.getTimeMillis());
     }
+    boolean storesLag = metadata.getClusterVersion().isEnabled(Feature.SOURCE_LAG);
+    if (!storesLag) {
+      // The standby's own pauses would accept events whose expired keys a copy has omitted.
+      info.clearExpiryPauses();
+    }
     TableInfo mirrored = RoleTransitions.mirrorOptions(info.build(), report);
-    if (metadata.getClusterVersion().isEnabled(Feature.SOURCE_LAG)) {
+    if (storesLag) {
       long elapsedMillis = NANOSECONDS.toMillis(loop.getMonotonicNanos() - request.sendNanos);
       long expiryTimeMillis = metadata.getExpiryTimeMillis() - elapsedMillis;
       metadata.putStandbyRecord(

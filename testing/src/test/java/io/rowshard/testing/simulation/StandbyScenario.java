@@ -15,6 +15,7 @@ import io.rowshard.client.RowshardException;
 import io.rowshard.client.TableOptions;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.admin.AsyncAdmin;
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.cluster.Manifests;
 import io.rowshard.protocol.proto.FileInfo;
 import io.rowshard.protocol.proto.RangeRecord;
@@ -47,6 +48,10 @@ abstract class StandbyScenario {
   }
 
   StandbyScenario(Scenario primary, long memoryBytes) {
+    this(primary, memoryBytes, ClusterVersion.LATEST);
+  }
+
+  StandbyScenario(Scenario primary, long memoryBytes, ClusterVersion standbyVersion) {
     this.primary = primary;
     simulation = primary.simulation;
     SegmentConfig segments =
@@ -55,7 +60,8 @@ abstract class StandbyScenario {
         new SimulatedCluster(
             simulation,
             new SimulatedCluster.Settings(
-                coordinator -> coordinator.balancingEnabled(false),
+                coordinator ->
+                    coordinator.balancingEnabled(false).initialClusterVersion(standbyVersion),
                 server -> server.memoryBytes(memoryBytes).segment(segments)),
             "west-");
     IntStream.range(0, 4).forEach(index -> cluster.addServer(""));
