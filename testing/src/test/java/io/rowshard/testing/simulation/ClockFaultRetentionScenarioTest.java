@@ -144,6 +144,22 @@ final class ClockFaultRetentionScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "No setback is stored, so its duration counts as a part of the outage",
+      withExceptions = AssertionError.class)
+  void endOfASetbackWhileAllNodesAreDownKeepsCells() {
+    setTimeToLive(TABLE);
+    simulation.await(admin.enableChangeStream(TABLE, LIFETIME));
+    jumpClocks(STEP.negated());
+    simulation.runFor(LIFETIME);
+    saveValue();
+    restartNodes(STEP);
+    confirmTime();
+
+    verifyRecentValues();
+  }
+
+  @Test
   void restartWithFastClocksKeepsCells() {
     setTimeToLive(TABLE);
     simulation.await(admin.enableChangeStream(TABLE, LIFETIME));
