@@ -38,7 +38,7 @@ The operator's statement was not enough: a command can have exited while its req
 | **A tombstone, and a generation in the directory's name** | Chosen. Servers and earlier releases treat `cluster_id` as an opaque directory, so they need no change. The backup copies all its runs once more. |
 
 A manifest's name must stay, so a backup whose name is in a tombstone stores a copy inside a claim, which every release deletes with the backup.
-Releasing a claim is now safe even if its command still runs.
+Releasing a claim is now safe even if its command still runs. The first version also removed the claim's file, which [exposed backups of 0.3.0](../../bugs/backup/repeated-delete-breaks-older-create.md).
 
 ## Evidence
 

@@ -89,10 +89,17 @@ final class RunClaims {
     return storeClaim(UUID.randomUUID() + DELETION_SUFFIX, createClaim(snapshotName, runNames));
   }
 
-  /** Replaces the claim of another deletion with a tombstone. */
+  /**
+   * Stores a tombstone for the claim of another deletion. The claim's file stays, because only that
+   * stops a backup of release 0.3.0.
+   */
   void releaseDeletionClaim(String claimName, RunClaim claim) throws IOException {
-    storeClaim(UUID.randomUUID() + TOMBSTONE_SUFFIX, claim);
-    repository.deleteFiles(List.of(claimName));
+    String name = getTombstoneName(claimName);
+    storeClaim(name.substring(name.lastIndexOf('/') + 1), claim);
+  }
+
+  private static String getTombstoneName(String claimName) {
+    return claimName.replace(DELETION_SUFFIX, TOMBSTONE_SUFFIX);
   }
 
   private static RunClaim createClaim(String snapshotName, Collection<String> runNames) {
@@ -119,8 +126,18 @@ final class RunClaims {
     return readClaims(BACKUP_SUFFIX);
   }
 
-  /** Returns the claims of running and interrupted deletions, by file name. */
+  /** Returns the unreleased claims of running and interrupted deletions, by file name. */
   Map<String, RunClaim> readDeletionClaims() throws IOException {
+    Map<String, RunClaim> claims = readAllDeletionClaims();
+    if (!claims.isEmpty()) {
+      Set<String> tombstoneNames = Set.copyOf(repository.listManifestDirectory(TOMBSTONE_SUFFIX));
+      claims.keySet().removeIf(name -> tombstoneNames.contains(getTombstoneName(name)));
+    }
+    return claims;
+  }
+
+  /** Includes the released claims whose files remain. */
+  Map<String, RunClaim> readAllDeletionClaims() throws IOException {
     return readClaims(DELETION_SUFFIX);
   }
 

@@ -166,6 +166,22 @@ final class BackupDeletionTest {
     assertThat(listStates()).isEmpty();
   }
 
+  /** Release 0.3.0 ignores tombstones, and waits only while the claim's file exists. */
+  @Test
+  void onlyTheFlagRemovesTheClaimOfAnotherDeletion() throws IOException {
+    createBackup("first");
+    claimForDeletion("first", 1, 2);
+
+    store.runCommand((repository, call) -> deleteIfPresent(repository, "first"));
+
+    assertThat(store.files.keySet()).filteredOn(name -> name.endsWith(".deleting")).hasSize(1);
+    assertThat(listStates()).isEmpty();
+    createBackup("third");
+    store.runCommand((repository, call) -> BackupDeletion.deleteBackup(repository, "first", true));
+    assertThat(store.files.keySet()).noneMatch(name -> name.endsWith(".deleting"));
+    assertThat(listStates()).isEqualTo(Map.of("third", State.COMPLETE));
+  }
+
   @Test
   void backupWithoutAPartIsListedAsDamaged() throws IOException {
     createBackup("first");
