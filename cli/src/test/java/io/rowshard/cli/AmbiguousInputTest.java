@@ -74,6 +74,13 @@ final class AmbiguousInputTest {
   }
 
   @Test
+  void recordOfShortDashesIsNotAnUnderline() throws IOException {
+    run(0, "import", table, writeFile(".csv", "key,country\n--,-\n"));
+
+    assertThat(run(0, "scan", table)).isEqualTo("--\tcountry\t-\n");
+  }
+
+  @Test
   void titleWithAnotherDelimiterIsNotTakenForTheHeader() throws IOException {
     Path file = writeFile(".csv", "Filter: all, key\nkey;x;y\na;1,5;2\n");
 

@@ -140,10 +140,18 @@ record CsvHeader(CSVFormat format, List<List<String>> titles, List<String> field
     return NAME_PADDING.trimFrom(value);
   }
 
-  /** Returns whether {@code fields} are the dashes that Markdown or sqlcmd put below a header. */
-  static boolean isUnderline(List<String> fields) {
-    return fields.stream().allMatch(UNDERLINE.asMatchPredicate())
-        && fields.stream().anyMatch(field -> field.contains("--"));
+  /**
+   * Returns whether {@code record} has the dashes that Markdown or sqlcmd put below a header. The
+   * former has three characters in each column, and the latter as many as the column's name.
+   */
+  boolean isUnderlinedBy(List<String> record) {
+    for (int index = 0; index < Math.min(record.size(), fields.size()); index++) {
+      if (record.get(index).length() < Math.min(3, fields.get(index).length())) {
+        return false;
+      }
+    }
+    return record.stream().allMatch(UNDERLINE.asMatchPredicate())
+        && record.stream().anyMatch(field -> field.contains("--"));
   }
 
   static boolean hasMetadata(List<String> fields) {

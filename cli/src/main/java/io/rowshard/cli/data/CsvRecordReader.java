@@ -142,7 +142,7 @@ final class CsvRecordReader implements RecordReader {
         hasRecordsInSection = false;
         continue;
       }
-      if (!hasRecords && metadataIndex < 0 && CsvHeader.isUnderline(fields)) {
+      if (!hasRecords && metadataIndex < 0 && header.isUnderlinedBy(fields)) {
         warnings.println("skipped line " + lineNumber + ", which underlines the header");
         continue;
       }

@@ -152,14 +152,19 @@ final class JsonRecordReader implements RecordReader {
       }
     }
 
-    /** Parses only a line that may have a mark, so a mark counts only in valid JSON. */
+    /** Spares most lines a second parse. A mark counts only in valid JSON. */
     private String findMetadataText() throws IOException {
       if (text.contains("true")) {
         return readMetadataText();
       }
       int offset = text.lastIndexOf("\"" + RecordMetadata.FIELD);
+      if (offset < 0) {
+        return "";
+      }
       Matcher field = METADATA_FIELD.matcher(text);
-      return offset >= 0 && field.find(offset) ? field.group(2) : "";
+      return field.find(offset) && !field.group(2).contains("\\")
+          ? field.group(2)
+          : readMetadataText();
     }
 
     /** Returns the metadata field, and fails if the line is invalid. */

@@ -165,6 +165,20 @@ final class TruncatedExportTest {
     }
   }
 
+  /** Other JSON libraries escape ampersands and equals signs, and reorder fields. */
+  @Test
+  void rewrittenJsonExportIsComplete() throws IOException {
+    String export = formatExport(Format.JSONL, List.of("a", "b", "c"));
+
+    for (String text :
+        List.of(
+            export.replace("&", "\\u0026"),
+            export.replace("=", "\\u003d"),
+            export.replace("}", ",\"_rowshard2\":\"x\"}"))) {
+      assertThat(readCompletely(Format.JSONL, text, new ArrayList<>())).as("%s", text).isTrue();
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void reorderedExportIsComplete(Format format) throws IOException {
