@@ -23,6 +23,8 @@ A replayed mutation stamps its cells with the time of the acceptance. That marks
 
 The second row exists because a merge writes rows and keys to different runs. The third lets a surviving delete remove a restored put. Each execution stores the key anew, so a second replay changes nothing.
 
+An unknown key is refused if its mutation has a timestamp of its own. Applying it by that timestamp [failed](../../bugs/operations/repair-undoes-writes-after-timestamped-put.md), because its cells get no mark.
+
 ## What remains
 
 - A deleted cell has no timestamp, and compactions drop its tombstone. So a lost put revives it until the replay reaches the delete.

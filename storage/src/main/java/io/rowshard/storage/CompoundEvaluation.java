@@ -215,12 +215,8 @@ final class CompoundEvaluation {
     return lookup.hasStoredValues() ? null : new Result.NeedsLoad();
   }
 
-  /** Returns whether any cell is protected. A step with its own timestamp protects newer cells. */
+  /** Returns whether any cell is protected. */
   private boolean protectLaterCells(RepairReplay replay) {
-    if (!replay.isDuplicate()
-        && mutation.getCompound().steps().stream().allMatch(Step::hasTimestamp)) {
-      return false;
-    }
     boolean hasProtectedCell = false;
     for (int index = 0; index < cells.length; index++) {
       Cell cell = findCell(index);

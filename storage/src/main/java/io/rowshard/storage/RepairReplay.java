@@ -30,7 +30,11 @@ record RepairReplay(CompoundMutation compound, LossBound bound, long keyMillis) 
         mutation.getEventTimeMillis() == MutationView.NO_TIMESTAMP
             ? state.clock.getTimeToLiveMillis() == 0
             : mutation.getEventTimeMillis() > cutoffs.idempotencyKeyMillis();
-    return hasLiveKey ? create(state, mutation, cutoffs, UNKNOWN_KEY) : null;
+    RepairReplay replay = hasLiveKey ? create(state, mutation, cutoffs, UNKNOWN_KEY) : null;
+    // The duplicates that follow can undo a step only if it has the timestamp of the acceptance.
+    return replay == null || mutation.getCompound().steps().stream().anyMatch(Step::hasTimestamp)
+        ? null
+        : replay;
   }
 
   /**

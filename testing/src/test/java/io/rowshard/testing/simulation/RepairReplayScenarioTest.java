@@ -9,6 +9,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
+import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
 import io.rowshard.client.Row;
@@ -131,6 +132,94 @@ final class RepairReplayScenarioTest {
       assertThat(scenario.save(repeat).isDuplicate()).isTrue();
     }
     assertThat(scenario.readText("value")).isEqualTo("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayOfATimestampedPutKeepsLaterWrites(boolean isDeleted) {
+    long timestampMillis = scenario.observerProcess.getWallClockMillis();
+    Mutation lost = createTimestampedPut(timestampMillis, "lost");
+    Mutation later =
+        isDeleted ? createKeyedDelete() : createTimestampedPut(timestampMillis, "later");
+    loseWrites(List.of(lost), List.of(later));
+
+    Stream.of(lost, later).forEach(this::replayMutation);
+
+    assertThat(readValue()).isEqualTo(isDeleted ? "absent" : "later");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void replayKeepsAPutThatWasSavedDuringTheRepair() {
+    Mutation lost = addKey(createPut(KEY, "lost"), /* hasEventTime= */ true);
+    loseWrites(List.of(lost), List.of(createPut(toBytes("other"), "later")));
+    replayMutation(addKey(createPut(KEY, "new"), /* hasEventTime= */ false));
+    boolean isSaved = readValue().equals("new");
+
+    replayMutation(lost);
+
+    assertValueSoftly(isSaved ? "new" : "lost");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void replayAfterAnEarlyRepeatKeepsALaterDelete() {
+    Mutation lost = addKey(createPut(KEY, "lost"), /* hasEventTime= */ true);
+    Mutation later = createKeyedDelete();
+    loseWrites(List.of(lost), List.of(later));
+
+    Stream.of(later, lost, later).forEach(this::replayMutation);
+
+    assertValueSoftly("absent");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void replayKeepsADeleteThatAlsoIncrements() {
+    Mutation lost = addKey(createPut(KEY, "lost"), /* hasEventTime= */ true);
+    Mutation later =
+        addKey(
+            new RowMutations(TABLE, KEY)
+                .add(new Delete(TABLE, KEY).add("value"))
+                .add(new Increment(TABLE, KEY).add("count", 1)),
+            /* hasEventTime= */ true);
+    loseWrites(List.of(lost), List.of(later));
+
+    Stream.of(lost, later).forEach(this::replayMutation);
+
+    assertValueSoftly("absent");
+  }
+
+  /** The only permitted other value is that of the lost put. */
+  private void assertValueSoftly(String expectedValue) {
+    String value = readValue();
+    assertThat(value).isIn(expectedValue, "lost");
+    assertSoftly(softly -> softly.assertThat(value).isEqualTo(expectedValue));
+  }
+
+  private String readValue() {
+    return simulation
+        .await(scenario.client.get(TABLE, KEY))
+        .map(row -> row.getValue("value"))
+        .map(value -> new String(value, UTF_8))
+        .orElse("absent");
+  }
+
+  private void loseWrites(List<Mutation> lostWrites, List<Mutation> laterWrites) {
+    saveRun(List.of(createPut(toBytes("other"), "earlier")));
+    saveRun(lostWrites);
+    saveRun(laterWrites);
+    loseRun(1);
+  }
+
+  private Mutation createKeyedDelete() {
+    return addKey(
+        new RowMutations(TABLE, KEY).add(new Delete(TABLE, KEY)), /* hasEventTime= */ true);
+  }
+
+  private Mutation createTimestampedPut(long timestampMillis, String value) {
+    Put put = new Put(TABLE, KEY).add("value", timestampMillis, toBytes(value));
+    return addKey(new RowMutations(TABLE, KEY).add(put), /* hasEventTime= */ true);
   }
 
   private static RowMutations createPut(byte[] row, String value) {

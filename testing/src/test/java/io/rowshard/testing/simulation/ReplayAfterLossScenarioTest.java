@@ -248,6 +248,70 @@ final class ReplayAfterLossScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void forcedDeletionAfterAStandbyHasLostAFutureEvent() {
+    startSites(ClusterVersion.LATEST);
+    sites.createStandby();
+    saveEvents(1, OFFSET);
+    sites.awaitWatermark();
+    await(sites.admin.flushTable(TABLE));
+    runFor(Duration.ofSeconds(2));
+    Set<Long> fileIds =
+        Manifests.listRunFiles(sites.cluster.getMetadata().getRange(TABLE, KEY).getManifest())
+            .stream()
+            .map(FileInfo::getFileId)
+            .collect(toSet());
+    saveEvents(1, Duration.ZERO);
+    sites.awaitWatermark();
+    sites.partitionSites();
+    sites
+        .cluster
+        .getServers()
+        .forEach(server -> ReplicaFiles.deleteReplicas(server.getMachine(), fileIds));
+    acceptLoss(sites.client);
+    await(sites.admin.getReplications().deleteReplication(TABLE, /* force= */ true));
+    await(sites.client.get(TABLE, KEY)); // The client learns of the new epoch.
+
+    CompletableFuture<WriteResult> replay =
+        sites.client.write(events.get(0).createIncrement(TABLE));
+    sites.simulation.runUntil(replay::isDone);
+
+    long count =
+        await(sites.client.write(new Increment(TABLE, KEY).add("count", 0))).getLong("count");
+    assertThat(count).isBetween(2L, 3L);
+    assertSoftly(softly -> softly.assertThat(count).isEqualTo(2));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void forcedDeletionGivesNoLossToACompleteRangeThatIsClosed() {
+    startSites(ClusterVersion.LATEST);
+    sites.createStandby();
+    saveEvents(1, Duration.ZERO);
+    sites.awaitWatermark();
+    sites.partitionSites();
+    byte[] name = toBytes(events.get(0).name());
+    Node holder =
+        sites.cluster.getServers().stream()
+            .filter(server -> hasFileWith(server, name))
+            .findFirst()
+            .orElseThrow();
+    sites.cluster.getNodes().forEach(Node::kill);
+    sites.cluster.getNodes().stream().filter(node -> node != holder).forEach(Node::start);
+    runFor(Duration.ofSeconds(30));
+
+    CompletableFuture<?> deletion =
+        sites.admin.getReplications().deleteReplication(TABLE, /* force= */ true);
+    runFor(Duration.ofSeconds(5));
+    holder.start();
+    await(deletion);
+
+    checkReplay(sites.client, TABLE);
+    List<LossReport> reports = await(sites.admin.listAcceptedLosses());
+    assertSoftly(softly -> softly.assertThat(reports).isEmpty());
+  }
+
+  @Test
   void promotionAfterAStandbyHasCopiedItsLossAgain() {
     startSites(ClusterVersion.LATEST);
     sites.createStandby();

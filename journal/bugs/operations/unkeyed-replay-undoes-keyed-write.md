@@ -1,0 +1,11 @@
+# The repair left older values in rows that had writes with and without keys
+
+**Found by** a model-run test of the repair after a loss.
+
+**Symptom.** A lost put had no key, and a later put of its cell had one. After the manual's replay, the cell had the first value.
+
+**Cause.** The replayed put got the current time, so the duplicate took its cell for a later write.
+
+**Fix.** The procedure writes a row's remaining puts and deletes without keys once one of them has none.
+
+**Test.** The procedure was compared with a model on real processes. No code changed, and the repository has no test of it.
