@@ -168,6 +168,7 @@ Add each new design entry or measurement to the index below.
 
 ## Measurements
 
+- [The cost of the fixes of 0.4.0](measurements/cost-of-0.4.0-fixes.md)
 - [The baseline](measurements/baseline.md)
 - [Parallel scans, backfilled rows and compound increments](measurements/scans-and-compounds.md)
 - [The time of CI](measurements/ci-time.md)

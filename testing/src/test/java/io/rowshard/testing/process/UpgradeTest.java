@@ -193,9 +193,10 @@ final class UpgradeTest {
   /**
    * No node has measured the years since the SIGKILL, so expiry resumes at the stored time, and
    * must not have removed the rows yet. They are seconds old at that time only if their timestamps
-   * are intact.
+   * are intact. A read of them waits for expiry to catch up, unless they outlive those years.
    */
   private static void expireObsoleteRows(RowshardClient client) throws InterruptedException {
+    client.admin().alterTable(EXPIRED_TABLE, UpgradeDataset.RETAINED_OPTIONS);
     List<Row> rows = readRows(client.scan(EXPIRED_TABLE, UNBOUNDED, UNBOUNDED));
     assertThat(rows)
         .map(row -> new String(row.getKey(), UTF_8))

@@ -49,7 +49,7 @@ final class MapMemoryScenarioTest {
 
     int tableCount = countAdmitted(index -> scenario.getAdmin().createTable("t" + index, keys));
 
-    assertThat(tableCount * keys.size() * 4096L * 3 / 2)
+    assertThat(4096L * tableCount * keys.size() * 3 / 2)
         .isBetween(ADMITTED_BYTES / 4, ADMITTED_BYTES);
     scenario.cluster.getServers().get(0).kill();
     scenario.simulation.await(scenario.getAdmin().dropTable("t0"));
