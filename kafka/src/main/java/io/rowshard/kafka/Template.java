@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.data.Schema;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.header.Header;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -181,7 +182,10 @@ final class Template {
                 : record -> Values.findNestedField(reader.apply(record), fieldPath)));
   }
 
-  /** Rejects a key whose JSON would differ from that of release 0.3.0 by a null. */
+  /**
+   * Stops the task, whatever its tolerance, at a key whose JSON would differ from that of release
+   * 0.3.0 by a null. The record is valid, and a setting is missing.
+   */
   private Function<SinkRecord, @Nullable Object> checkNulls(
       Function<SinkRecord, @Nullable Schema> schemaReader,
       boolean isWholePart,
@@ -195,7 +199,7 @@ final class Template {
       if (value != null
           && schema != null
           && Values.hasNullWithDefault(isWholePart ? schema : null, value)) {
-        throw new DataException(
+        throw new ConnectException(
             "%s: %s has a null that release 0.3.0 replaced by its schema's default, so a replay could count twice; set %s to true for the keys of that release, or to false to keep the null"
                 .formatted(this, Values.quote(value), String.join(" and ", absentNullSettings)));
       }

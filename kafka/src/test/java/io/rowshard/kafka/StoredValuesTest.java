@@ -24,6 +24,7 @@ import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.converters.ByteArrayConverter;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaAndValue;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -248,9 +249,16 @@ final class StoredValuesTest {
     String setting = "value.converter.replace.null.with.default";
     String rowKey = "rowshard.row.key=${value}";
 
-    assertInvalid(record, setting, schemas, rowKey);
-    assertInvalid(record, setting, schemas, "rowshard.row.key=a/${value.v}");
-    assertInvalid(record, setting, schemas, "rowshard.idempotency.key=${value.v}/${position}");
+    for (String key :
+        List.of(
+            rowKey,
+            "rowshard.row.key=a/${value.v}",
+            "rowshard.idempotency.key=${value.v}/${position}")) {
+      // A tolerant task would skip the record for a DataException.
+      assertThatThrownBy(() -> mapRecord(record, schemas, key))
+          .isExactlyInstanceOf(ConnectException.class)
+          .hasMessageContaining(setting);
+    }
 
     assertThat(getCells(record, schemas).get("v")).contains("null");
     assertThat(mapRecord(record, schemas, rowKey, setting + "=false").getRowKey())
