@@ -58,10 +58,14 @@ final class ConverterCheck {
 
   /**
    * Returns the absent {@code replace.null.with.default} settings of each {@link
-   * ExactJsonConverter} that reads schemas. Release 0.3.0 replaced nulls without that setting.
+   * ExactJsonConverter} that reads schemas and can be the source of {@code part}, which is "key" or
+   * "value". Release 0.3.0 replaced nulls without that setting.
    */
-  static List<String> findAbsentNullSettings(Map<String, ?> properties) {
+  static List<String> findAbsentNullSettings(Map<String, ?> properties, String part) {
+    // A transformation can copy one part into the other.
+    boolean isTransformed = !getName(properties, "transforms").isEmpty();
     return Stream.of("key.converter", "value.converter")
+        .filter(converter -> isTransformed || converter.startsWith(part))
         .filter(converter -> EXACT_JSON_NAMES.contains(getName(properties, converter)))
         .filter(
             converter ->

@@ -36,7 +36,7 @@ final class Template {
   private final String description;
   private final Notation notation;
   private final Set<String> decodedParts;
-  private final List<String> absentNullSettings;
+  private final Map<String, ?> properties;
   private final List<Segment> segments = new ArrayList<>();
   private final Set<Source> sources = EnumSet.noneOf(Source.class);
 
@@ -48,7 +48,7 @@ final class Template {
   Template(String setting, String text, Notation notation, Map<String, ?> properties) {
     this.notation = notation;
     decodedParts = ConverterCheck.findDecodedParts(properties);
-    absentNullSettings = ConverterCheck.findAbsentNullSettings(properties);
+    this.properties = properties;
     this.setting = setting;
     this.text = text;
     description = setting + "=" + text;
@@ -175,6 +175,7 @@ final class Template {
     return checkDecoding(
         path.get(0),
         checkNulls(
+            ConverterCheck.findAbsentNullSettings(properties, path.get(0)),
             isKey ? SinkRecord::keySchema : SinkRecord::valueSchema,
             fieldPath.isEmpty(),
             fieldPath.isEmpty()
@@ -187,6 +188,7 @@ final class Template {
    * 0.3.0 by a null. The record is valid, and a setting is missing.
    */
   private Function<SinkRecord, @Nullable Object> checkNulls(
+      List<String> absentNullSettings,
       Function<SinkRecord, @Nullable Schema> schemaReader,
       boolean isWholePart,
       Function<SinkRecord, @Nullable Object> reader) {

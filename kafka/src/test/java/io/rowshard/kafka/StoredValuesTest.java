@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ObjectArrays;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.RowMutations;
 import java.math.BigDecimal;
@@ -264,6 +265,17 @@ final class StoredValuesTest {
     assertThat(mapRecord(record, schemas, rowKey, setting + "=false").getRowKey())
         .asString(UTF_8)
         .contains("null");
+    String[] otherConverter = {
+      schemas,
+      rowKey,
+      setting + "=false",
+      "key.converter=ExactJsonConverter",
+      "key.converter.schemas.enable=true"
+    };
+    assertThat(mapRecord(record, otherConverter).getRowKey()).asString(UTF_8).contains("null");
+    assertThatThrownBy(
+            () -> mapRecord(record, ObjectArrays.concat(otherConverter, "transforms=copy")))
+        .hasMessageContaining("key.converter.replace.null.with.default");
     SinkRecord withoutDefault = convertJson(createEnvelope(schema.formatted(nullable), json));
     assertThat(mapRecord(withoutDefault, schemas, rowKey).getRowKey())
         .asString(UTF_8)
