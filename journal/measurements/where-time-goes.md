@@ -225,3 +225,11 @@ It resigned needlessly when the rack returned, as it did in one run on 30 server
 2. **Cold code.** A restarted server needs more than its two cores while it compiles, which sets the stall after a rack's loss on 30 servers, and the time after a restart of all.
 3. **The survivors of a rack have little spare CPU** on these VMs, whose network costs twice as much as the server.
 4. **The log read** is still nine tenths of one server's recovery.
+
+## The questions on recovery at full load
+
+One machine has neither these machines' cost of a packet nor hosts that withhold CPU, and both decide how long a backlog lasts.
+
+1. Why did writes stall for up to 22 s when a rack returned, on twelve servers with TLS, change streams and capped disks? Where does a restart's time go there? The same twelve answer that.
+2. On thirty servers, does each change to the recovery shorten the stalls after a restart of all nodes, a rack's loss and its return? The final commit then alternates with cb8e53ed on one cluster.
+3. Once the smaller runs have improved: how many running servers are evicted among 300, and where does the time go?
