@@ -12,5 +12,6 @@ A starting server makes one such call, its first `Register`. After a partition t
 
 **Test:** `IsolationMonitorTest.resignsOnlyForServersThatCallAStandbyRepeatedly` and `resignsForStartingServersThatReachOnlyOneStandby`.
 
-**What remains:** On separate machines, the leader still resigned in two of five runs after a rack had returned, and a standby was active 1.0 and 1.4 s later. Two late heartbeats of a closed log within 15 s count as a caller, beside that server's new log.
-Counting servers instead of logs would end that. `leaderStaysActiveIfAStandbyReceivesALateHeartbeatOfAClosedLog` is the expected failure.
+**Second fix:** On separate machines, the leader still resigned in two of five runs after a rack had returned, and a standby was active 1.0 and 1.4 s later. Two late heartbeats of a closed log within 15 s counted as a caller, beside that server's new log.
+A heartbeat now names its server's client address, as a registration does, so a server counts once whatever it sends. That adds about 20 bytes. Servers of 0.3.0 still count by log ID.
+The test is `leaderStaysActiveIfAStandbyReceivesALateHeartbeatOfAClosedLog`.

@@ -19,7 +19,10 @@ final class CallingServers {
   /** Longer than a registration takes to try four silent coordinators, at 3 s each. */
   private static final Duration MAX_REPETITION_INTERVAL = Duration.ofSeconds(15);
 
-  /** The keys are log IDs, and the client addresses of servers that have no log yet. */
+  /**
+   * The keys are client addresses, because a server can have heartbeats of several logs in transit.
+   * Release 0.3.0 sends only the log ID.
+   */
   private final Cache<String, Boolean> callers;
 
   /** Those of the {@link #callers} that count. */
@@ -41,7 +44,8 @@ final class CallingServers {
   /** Every running server repeats either its heartbeat or its registration, so only these count. */
   void recordRequest(Object request) {
     if (request instanceof HeartbeatRequest heartbeat) {
-      recordCaller(Integer.toString(heartbeat.getLogId()));
+      String address = heartbeat.getClientAddress();
+      recordCaller(address.isEmpty() ? Integer.toString(heartbeat.getLogId()) : address);
     } else if (request instanceof RegisterRequest registration) {
       recordCaller(registration.getServer().getClientAddress());
     }

@@ -470,7 +470,8 @@ public final class ModelServer {
     if (logId != getLogId()) {
       return;
     }
-    HeartbeatRequest.Builder request = health.clone().setLogId(logId);
+    HeartbeatRequest.Builder request =
+        health.clone().setLogId(logId).setClientAddress(getAddress());
     if (++heartbeatCount % (LOAD_REPORT_INTERVAL_NANOS / heartbeatIntervalNanos) == 0) {
       ranges
           .values()

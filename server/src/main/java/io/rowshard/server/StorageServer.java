@@ -154,6 +154,7 @@ public final class StorageServer {
                         heartbeatTransport, identity.getClusterId(), config.coordinators()),
                     loop,
                     context.coordinator(),
+                    config.clientAddress(),
                     identity::getMetadataVersion,
                     config.tickNanos(),
                     handler),

@@ -88,9 +88,6 @@ class IsolationMonitorTest {
    * with a new log. TCP retransmits an earlier heartbeat of the closed log 9 s later.
    */
   @Test
-  @ExpectedToFail(
-      value = "callers are counted by log ID, so a server's closed log counts as another server",
-      withExceptions = MultipleFailuresError.class)
   void leaderStaysActiveIfAStandbyReceivesALateHeartbeatOfAClosedLog() {
     ControlPlane plane = startPlaneWithUnansweredCalls(0);
     SimulatedProcess process = plane.getActiveCoordinator();
@@ -99,7 +96,11 @@ class IsolationMonitorTest {
             process,
             ClusterNetwork.createForNode(process.getNetwork(), ""),
             plane.listStandbyAddresses().get(0));
-    HeartbeatRequest closedLogHeartbeat = HeartbeatRequest.newBuilder().setLogId(100).build();
+    HeartbeatRequest closedLogHeartbeat =
+        HeartbeatRequest.newBuilder()
+            .setLogId(100)
+            .setClientAddress(plane.servers.get(0).getAddress())
+            .build();
     for (long delayMillis : List.of(10_500L, 19_500L)) {
       process.schedule(
           MILLISECONDS.toNanos(delayMillis),
@@ -108,10 +109,7 @@ class IsolationMonitorTest {
           });
     }
 
-    List<String> reasons = collectResignationReasons(plane);
-
-    assertThat(reasons).isSubsetOf("4 servers call a standby, but only 3 reach this coordinator");
-    assertSoftly(softly -> softly.assertThat(reasons).as("resignations").isEmpty());
+    assertThat(collectResignationReasons(plane)).isEmpty();
   }
 
   /** A registration waits 3 s for each silent coordinator before it calls the standby again. */

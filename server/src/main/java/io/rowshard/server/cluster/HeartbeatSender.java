@@ -9,6 +9,7 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
 import io.rowshard.protocol.rpc.RpcChannel;
+import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.runtime.Network;
 import java.util.BitSet;
@@ -48,6 +49,7 @@ public final class HeartbeatSender {
   private final EventLoop loop;
   private final EventLoop serverLoop;
   private final CoordinatorClient coordinator;
+  private final Address clientAddress;
   private final LongSupplier metadataVersion;
   private final long intervalNanos;
   private final ResponseHandler handler;
@@ -77,12 +79,14 @@ public final class HeartbeatSender {
       Network network,
       EventLoop serverLoop,
       CoordinatorClient coordinator,
+      Address clientAddress,
       LongSupplier metadataVersion,
       long intervalNanos,
       ResponseHandler handler) {
     this.loop = loop;
     this.serverLoop = serverLoop;
     this.coordinator = coordinator;
+    this.clientAddress = clientAddress;
     this.metadataVersion = metadataVersion;
     this.intervalNanos = intervalNanos;
     this.handler = handler;
@@ -158,6 +162,7 @@ public final class HeartbeatSender {
     repeatTimer = loop.schedule(intervalNanos * 9 / 8 / heartbeatsPerStatus, this::sendHeartbeat);
     HeartbeatRequest request =
         status.toBuilder()
+            .setClientAddress(clientAddress.toString())
             .setSendNanos(loop.getMonotonicNanos())
             .setHighestMetadataVersion(metadataVersion.getAsLong())
             .setLogStallMillis(

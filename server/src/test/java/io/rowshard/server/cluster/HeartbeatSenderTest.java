@@ -46,6 +46,7 @@ final class HeartbeatSenderTest {
           senderLoop.getNetwork(),
           serverLoop,
           client,
+          new Address("server", 7400),
           () -> metadataVersion,
           MILLISECONDS.toNanos(250),
           (response, roundTripNanos) -> responseCount++);
@@ -201,7 +202,8 @@ final class HeartbeatSenderTest {
           (request, responder) -> {
             if (isActive) {
               assertThat(request.hasSendNanos()).isTrue();
-              heartbeats.add(request.toBuilder().clearSendNanos().build());
+              assertThat(request.getClientAddress()).isEqualTo("server:7400");
+              heartbeats.add(request.toBuilder().clearSendNanos().clearClientAddress().build());
               responder.respond(HeartbeatResponse.getDefaultInstance());
             } else {
               refusalCount++;
