@@ -20,9 +20,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Maintains each {@link ServerContact} from heartbeats and probes. */
 public final class FailureDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
   private static final int INDIRECT_PROBER_COUNT = 2;
   private static final int DELAY_WINDOWS_PER_SLOW_TIMEOUT = 10;
   private static final double DELAY_SAMPLE_WEIGHT = 1.0 / 32;
@@ -121,6 +124,9 @@ public final class FailureDetector {
     contact.liveness = Liveness.RESPONSIVE;
     contact.lastContactNanos = nowNanos;
     contact.heartbeat = heartbeat.toBuilder().clearRangeLoads().build();
+    if (LOG.isTraceEnabled()) {
+      LOG.trace("Heartbeat of server {}: {}", server, describeLoad(server));
+    }
     contact.isLogStalled =
         MILLISECONDS.toNanos(heartbeat.getLogStallMillis())
             >= getConfig().getEffectiveStallTimeoutNanos();
@@ -141,6 +147,22 @@ public final class FailureDetector {
       contact.peakDelayMillis = delayMillis;
       contact.peakNanos = nowNanos;
     }
+  }
+
+  /** Formats the last heartbeat's delays and load, for the log. */
+  static String describeLoad(Server server) {
+    HeartbeatRequest heartbeat = server.contact.heartbeat;
+    return "range_count=%d delay_millis=(write=%d median_write=%d loop=%d disk=%d round_trip=%d stall=%d) rows_per_second=%d cpu_pressure_percent=%d"
+        .formatted(
+            server.getRanges().size(),
+            heartbeat.getMaxWriteLatencyMillis(),
+            heartbeat.getMedianWriteLatencyMillis(),
+            heartbeat.getLoopDelayMillis(),
+            heartbeat.getDiskDelayMillis(),
+            heartbeat.getRoundTripMillis(),
+            heartbeat.getLogStallMillis(),
+            Math.round(heartbeat.getRowsPerSecond()),
+            Math.round(100 * heartbeat.getDelays().getCpuPressure()));
   }
 
   /** Probes the server at once if the connection of {@code responder} closes. */

@@ -12,7 +12,6 @@ import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
 import io.rowshard.protocol.cluster.Topology;
-import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.EventLoop;
 import java.util.ArrayList;
@@ -183,17 +182,8 @@ public final class HealthMonitor {
   private static void logCapacity(Server server, Capacity capacity) {
     Capacity previous = server.health.capacity();
     if (capacity.isShedding() && !previous.isShedding()) {
-      HeartbeatRequest heartbeat = server.contact.heartbeat;
       LOG.warn(
-          "Server {} is slow, and sheds load: range_count={} delay_millis={} (write={} loop={} disk={} round_trip={}) cpu_pressure_percent={}",
-          server,
-          server.getRanges().size(),
-          server.contact.peakDelayMillis,
-          heartbeat.getMaxWriteLatencyMillis(),
-          heartbeat.getLoopDelayMillis(),
-          heartbeat.getDiskDelayMillis(),
-          heartbeat.getRoundTripMillis(),
-          Math.round(100 * heartbeat.getDelays().getCpuPressure()));
+          "Server {} is slow, and sheds load: {}", server, FailureDetector.describeLoad(server));
     } else if (previous.isShedding() && !capacity.isShedding()) {
       LOG.info(
           "Server {} has a normal delay again, with capacity_percent={}",
@@ -235,17 +225,12 @@ public final class HealthMonitor {
   /** Returns the task that logs and counts the eviction of {@code server} in its present state. */
   private Runnable prepareReport(Server server, Eviction.Cause cause) {
     int logId = server.registration.getLogId();
-    int rangeCount = server.getRanges().size();
-    if (server.isLeaving() && rangeCount == 0) {
+    if (server.isLeaving() && server.getRanges().isEmpty()) {
       return () -> LOG.info("Drained server {} has left: cause={} log_id={}", server, cause, logId);
     }
+    String load = FailureDetector.describeLoad(server);
     return () -> {
-      LOG.warn(
-          "Evicting server {}: cause={} log_id={} range_count={}",
-          server,
-          cause,
-          logId,
-          rangeCount);
+      LOG.warn("Evicting server {}: cause={} log_id={} {}", server, cause, logId, load);
       metrics.evictions.increment();
     };
   }

@@ -115,6 +115,7 @@ public final class Heartbeater {
         HeartbeatRequest.newBuilder()
             .setLogId(logId)
             .setLogStallMillis(toMillis(getStallNanos()))
+            .setMedianWriteLatencyMillis(toMillis(delays.getMedianWriteDelayNanos()))
             .setMaxWriteLatencyMillis(toMillis(delays.takeWriteDelayNanos()))
             .setLoopDelayMillis(toMillis(delays.takeLoopDelayNanos()))
             .setDiskDelayMillis(toMillis(diskDelayNanos))

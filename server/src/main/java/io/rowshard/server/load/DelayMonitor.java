@@ -100,12 +100,15 @@ public final class DelayMonitor {
    * through the median, or one expensive client would make the whole server appear slow.
    */
   public long takeWriteDelayNanos() {
-    long delayNanos =
-        Math.max(
-            maxUnqueuedNanos, MICROSECONDS.toNanos(recentWriteMicros.getValueAtPercentile(50)));
+    long delayNanos = Math.max(maxUnqueuedNanos, getMedianWriteDelayNanos());
     maxUnqueuedNanos = 0;
     recentWriteMicros.reset();
     return delayNanos;
+  }
+
+  /** Returns the median delay of the writes since {@link #takeWriteDelayNanos}, or 0. */
+  public long getMedianWriteDelayNanos() {
+    return MICROSECONDS.toNanos(recentWriteMicros.getValueAtPercentile(50));
   }
 
   /** Returns the loop's longest lag since the last call. */

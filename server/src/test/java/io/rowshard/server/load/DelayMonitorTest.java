@@ -71,6 +71,16 @@ final class DelayMonitorTest {
     assertThat(monitor.takeWriteDelayNanos()).isZero();
   }
 
+  @Test
+  void medianIgnoresOneLateWrite() {
+    recordWrites(9, 2);
+    monitor.recordWrite(MILLISECONDS.toNanos(900), /* exemptNanos= */ 0, /* queuedNanos= */ 0);
+
+    assertThat(NANOSECONDS.toMillis(monitor.getMedianWriteDelayNanos())).isBetween(5L, 8L);
+    assertThat(NANOSECONDS.toMillis(monitor.takeWriteDelayNanos())).isEqualTo(900);
+    assertThat(monitor.getMedianWriteDelayNanos()).isZero();
+  }
+
   /** Each write also waits 10 ms for its group, and 5 ms for its commit. */
   private void recordWrites(int count, long queuedMillis) {
     for (int index = 0; index < count; index++) {
