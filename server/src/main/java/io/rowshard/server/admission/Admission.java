@@ -91,6 +91,15 @@ public final class Admission {
   }
 
   /**
+   * Returns the age of the oldest row that waits for this server's capacity, or 0 without a
+   * backlog. That includes the rows in clients that wait for a credit, but none of a range that
+   * takes no writes or lacks quota.
+   */
+  public long getBacklogNanos() {
+    return credits.getBacklogNanos();
+  }
+
+  /**
    * Queues a small write request as a whole, if the write scheduler has a backlog.
    *
    * @param starter submits the request's batches, in a later task of the loop

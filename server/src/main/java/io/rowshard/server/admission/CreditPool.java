@@ -123,8 +123,7 @@ public final class CreditPool {
     if (tenant.intakeWaitNanos > MAX_LAG_NANOS) {
       return 0;
     }
-    if (usedBytes + tenant.waitingBytes <= limitBytes) {
-      // The waiters only await the next step, so they are no sign of overload.
+    if (fitsLimit(tenant)) {
       return Ints.saturatedCast(limitBytes / 2);
     }
     int shareBytes = getShareBytes(tenant);
@@ -133,6 +132,22 @@ public final class CreditPool {
     }
     boolean isBehind = tenant.getOldestRowAgeNanos(loop.getMonotonicNanos()) > MAX_LAG_NANOS;
     return isBehind ? 0 : MIN_WINDOW_BYTES;
+  }
+
+  /** Returns whether the tenant's waiters only await the next step, which is no overload. */
+  private boolean fitsLimit(Tenant tenant) {
+    return usedBytes + tenant.waitingBytes <= limitBytes;
+  }
+
+  /** See {@link Admission#getBacklogNanos}. */
+  long getBacklogNanos() {
+    long nowNanos = loop.getMonotonicNanos();
+    long backlogNanos = 0;
+    for (Tenant tenant : tenantsByTableId.values()) {
+      long ageNanos = fitsLimit(tenant) ? 0 : tenant.getOldestRowAgeNanos(nowNanos);
+      backlogNanos = Longs.max(backlogNanos, ageNanos, tenant.intakeWaitNanos);
+    }
+    return backlogNanos;
   }
 
   private int getShareBytes(Tenant tenant) {

@@ -51,6 +51,17 @@ final class CreditPoolTest {
   }
 
   @Test
+  void backlogIsTheAgeOfTheOldestRowThatWaitsBeyondTheLimit() {
+    long rowNanos = process.getMonotonicNanos() - 5 * CreditPool.MAX_LAG_NANOS;
+    addWaiter(100, rowNanos);
+    assertThat(pool.getBacklogNanos()).isZero();
+
+    LongStream.range(0, 4_000).forEach(index -> addWaiter(25_000, rowNanos + index));
+
+    assertThat(pool.getBacklogNanos()).isEqualTo(5 * CreditPool.MAX_LAG_NANOS);
+  }
+
+  @Test
   void oldRowsThatFitTheLimitKeepTheWindowAndGetTheirCreditsInOneStep() {
     int idleWindowBytes = pool.getWindowBytes(newcomer);
     long rowNanos = process.getMonotonicNanos() - 2 * CreditPool.MAX_LAG_NANOS;
