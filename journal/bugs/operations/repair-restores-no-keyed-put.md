@@ -6,8 +6,8 @@
 
 **Cause.** A range refused every unknown key, whatever its mutation. A put whose row was lost while its key survived was answered as a duplicate.
 
-**Fix.** During the repair, unconditional puts and deletes run once more, against the cells that are known to be older. See [the design](../../design/operations/repair-replay.md).
+**Fix.** The manual's procedure was wrong. It now replays puts and deletes as new writes, and ignores no error. A first fix, in which the servers ran keyed puts once more, [caused new losses and was removed](../../design/operations/repair-replay.md).
 
-**Cost.** Three fields in the loss bound, from cluster version 3 on. While a repair is pending, each keyed put of an affected range reads its cells.
+**Cost.** A worker needs a mode that replaces or omits its keys.
 
-**Test.** `RepairReplayScenarioTest` and `RepairReplayTest`.
+**Test.** `RepairReplayScenarioTest`.

@@ -6,8 +6,6 @@
 
 **Cause.** Such a mutation skipped the check for later cells. Its cells lacked the timestamp of the acceptance, so the following duplicates could not change them.
 
-**Fix.** An unknown key is refused if its mutation has a timestamp.
-
-**Cost.** Such puts must be replayed without keys, as in 0.3.0.
+**Fix.** No mutation with a key [runs again during a repair](../../design/operations/repair-replay.md), and the replay consists of new writes.
 
 **Test.** `RepairReplayScenarioTest.replayOfATimestampedPutKeepsLaterWrites`.

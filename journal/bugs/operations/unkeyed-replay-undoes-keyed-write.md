@@ -6,6 +6,6 @@
 
 **Cause.** The replayed put got the current time, so the duplicate took its cell for a later write.
 
-**Fix.** The procedure writes a row's remaining puts and deletes without keys once one of them has none.
+**Fix.** The procedure writes [all puts and deletes as new writes](../../design/operations/repair-replay.md), so none is a duplicate.
 
-**Test.** The procedure was compared with a model on real processes. No code changed, and the repository has no test of it.
+**Test.** `RepairReplayScenarioTest.repeatsInAnyOrderChangeNothingAndTheReplayRestoresEveryRow`.

@@ -53,14 +53,6 @@ final class CompoundEvaluation {
 
   private static final Cell EMPTY_CELL = new Cell(0, 0, Bytes.EMPTY, 0);
 
-  /**
-   * Stands for a cell that a {@link RepairReplay} must not change. No step's timestamp reaches it.
-   */
-  private static final Cell PROTECTED_CELL = new Cell(Long.MAX_VALUE, 0, Bytes.EMPTY, 0);
-
-  private static final Result HAS_LATER_WRITE =
-      new Result.Rejected("a cell of the mutation may be from a later write");
-
   /** The work of testing one cell of a column range, in terms of copied bytes. */
   private static final int VISIT_BYTES = 64;
 
@@ -71,7 +63,6 @@ final class CompoundEvaluation {
 
   private final MutationView mutation;
   private final CompoundMutation compound;
-  private final @Nullable RepairReplay replay;
   private final Cutoffs cutoffs;
   private final long cellMillis;
   private final boolean keepsFutureTimestamps;
@@ -91,18 +82,15 @@ final class CompoundEvaluation {
 
   private CompoundEvaluation(
       MutationView mutation,
-      CompoundMutation compound,
-      @Nullable RepairReplay replay,
       Cutoffs cutoffs,
       long cellMillis,
       FeatureGate features,
       CompoundColumns columns) {
     this.mutation = mutation;
-    this.compound = compound;
-    this.replay = replay;
     this.cutoffs = cutoffs;
     this.columns = columns;
     this.cellMillis = cellMillis;
+    compound = mutation.getCompound();
     keepsFutureTimestamps =
         compound.keepsFutureTimestamps() && features.isEnabled(Feature.CELL_TIMESTAMP_RULE);
     cells = new Cell[columns.getCount()];
@@ -114,7 +102,6 @@ final class CompoundEvaluation {
   /** Appends the row's entry to {@code record} if the result is applied and the row changes. */
   static Result evaluateMutation(
       MutationView mutation,
-      @Nullable RepairReplay replay,
       Cutoffs cutoffs,
       long cellMillis,
       FeatureGate features,
@@ -122,7 +109,7 @@ final class CompoundEvaluation {
       ColumnLookup lookup,
       RedoRecord record,
       int maxCopiedBytes) {
-    CompoundMutation compound = replay == null ? mutation.getCompound() : replay.compound();
+    CompoundMutation compound = mutation.getCompound();
     CompoundColumns columns = new CompoundColumns(compound, List.of());
     ColumnRanges ranges = ColumnRanges.of(compound);
     if (!ranges.isEmpty()) {
@@ -133,8 +120,7 @@ final class CompoundEvaluation {
       }
       columns = new CompoundColumns(compound, listedColumns);
     }
-    return new CompoundEvaluation(
-            mutation, compound, replay, cutoffs, cellMillis, features, columns)
+    return new CompoundEvaluation(mutation, cutoffs, cellMillis, features, columns)
         .applySteps(resolver, lookup, record, maxCopiedBytes);
   }
 
@@ -143,9 +129,6 @@ final class CompoundEvaluation {
     Result failure = readCells(resolver, lookup);
     if (failure != null) {
       return failure;
-    }
-    if (replay != null && protectLaterCells(replay) && !replay.isDuplicate()) {
-      return HAS_LATER_WRITE;
     }
     if (!testCondition()) {
       return new Result.Applied(CompoundResult.withoutCells(false).encode(), false);
@@ -213,20 +196,6 @@ final class CompoundEvaluation {
       return new Result.Rejected(violation);
     }
     return lookup.hasStoredValues() ? null : new Result.NeedsLoad();
-  }
-
-  /** Returns whether any cell is protected. */
-  private boolean protectLaterCells(RepairReplay replay) {
-    boolean hasProtectedCell = false;
-    for (int index = 0; index < cells.length; index++) {
-      Cell cell = findCell(index);
-      if (cell == null ? !replay.mayBeLost() : !replay.mayChangeCell(cell.timestampMillis)) {
-        cells[index] = PROTECTED_CELL;
-        liveIndexes.set(index);
-        hasProtectedCell = true;
-      }
-    }
-    return hasProtectedCell;
   }
 
   private boolean testCondition() {

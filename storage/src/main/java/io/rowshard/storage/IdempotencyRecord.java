@@ -169,7 +169,7 @@ final class IdempotencyRecord {
       MutationView mutation, long cutoffMillis, LostKeys lostKeys) {
     long eventTimeMillis = mutation.getEventTimeMillis();
     if (eventTimeMillis == MutationView.NO_TIMESTAMP) {
-      return lostKeys.awaitsRepair(cutoffMillis)
+      return lostKeys.eventTimeMillis() > cutoffMillis && lostKeys.isRepairPending().getAsBoolean()
           ? new Result.Rejected(
               WriteOutcome.REPAIR_PENDING,
               describeKey(mutation)

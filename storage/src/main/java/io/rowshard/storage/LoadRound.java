@@ -117,8 +117,7 @@ final class LoadRound {
 
   /** Returns the memory that adding a valid read-modify-write takes, without appended cells. */
   long computeCostBytes(MutationView mutation) {
-    return computeFixedCostBytes(state, mutation)
-        + (hasColumnRanges(state, mutation) ? listingBytes : 0);
+    return computeFixedCostBytes(state, mutation) + (hasColumnRanges(mutation) ? listingBytes : 0);
   }
 
   /** As {@link #computeCostBytes}, without the listing, whose limit differs between rounds. */
@@ -126,8 +125,7 @@ final class LoadRound {
     long bytesPerRequest = REQUEST_BYTES + (long) REQUEST_BYTES_PER_RUN * state.getRuns().size();
     long byteCount = mutation.getKeyLength();
     if (mutation.getType() == MutationType.COMPOUND) {
-      CompoundColumns columns =
-          new CompoundColumns(RepairReplay.getReadingCompound(state, mutation), List.of());
+      CompoundColumns columns = new CompoundColumns(mutation.getCompound(), List.of());
       for (int index = 0; index < columns.getCount(); index++) {
         byteCount +=
             columns.isRead(index) ? bytesPerRequest + columns.getName(index).getLength() : 0;
@@ -148,10 +146,9 @@ final class LoadRound {
     return state.selectRunsWithHashedKeys(state.clock.readCutoffs());
   }
 
-  static boolean hasColumnRanges(RangeState state, MutationView mutation) {
+  static boolean hasColumnRanges(MutationView mutation) {
     return mutation.getType() == MutationType.COMPOUND
-        && RepairReplay.getReadingCompound(state, mutation).steps().stream()
-            .anyMatch(step -> step.kind().hasColumnRange());
+        && mutation.getCompound().steps().stream().anyMatch(step -> step.kind().hasColumnRange());
   }
 
   private static int computeRecordBytes(MutationView mutation) {
@@ -183,12 +180,12 @@ final class LoadRound {
       }
       added.add(request);
     }
-    if (hasColumnRanges(state, mutation)) {
+    if (hasColumnRanges(mutation)) {
       EntryKey key = EntryKey.forMutation(Namespace.ROW, mutation);
       ColumnListing listing =
           new ColumnListing(
               key,
-              ColumnRanges.of(RepairReplay.getReadingCompound(state, mutation)),
+              ColumnRanges.of(mutation.getCompound()),
               listingBytes,
               () -> resolver.createDeletionTest(key, state.clock.readCutoffs()));
       listings.put(key, listing);
@@ -207,7 +204,7 @@ final class LoadRound {
 
   /** As {@link #addMutation}, but returns null instead of adding a request. */
   @Nullable List<CellRequest> findRequests(MutationView mutation) {
-    if (hasColumnRanges(state, mutation)) {
+    if (hasColumnRanges(mutation)) {
       return null;
     }
     List<CellRequest> found = new ArrayList<>(2);
@@ -232,9 +229,7 @@ final class LoadRound {
     EntryKey rowKey = EntryKey.forMutation(Namespace.ROW, mutation);
     // Every cell counts as expired, so none is copied.
     if (mutation.getType() == MutationType.COMPOUND) {
-      lookup.start(
-          new CompoundColumns(RepairReplay.getReadingCompound(state, mutation), List.of()),
-          Long.MAX_VALUE);
+      lookup.start(new CompoundColumns(mutation.getCompound(), List.of()), Long.MAX_VALUE);
     } else {
       lookup.start(mutation, Long.MAX_VALUE);
     }

@@ -264,7 +264,7 @@ final class RangeLoader {
       this.batch = batch;
       MutationView mutation = peekMutation();
       fixedCostBytes = LoadRound.computeFixedCostBytes(state, mutation);
-      hasColumnRanges = LoadRound.hasColumnRanges(state, mutation);
+      hasColumnRanges = LoadRound.hasColumnRanges(mutation);
     }
 
     long getListingBytes() {

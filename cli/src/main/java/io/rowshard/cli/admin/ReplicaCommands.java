@@ -202,7 +202,7 @@ public final class ReplicaCommands {
               + pendingNote
               + describeUndecidedLogs(report)
               + "\nolder values and deleted rows may reappear there, and counters may disagree with their idempotency keys:"
-              + " a replay of the input does not repair them (see 'Repair after a loss' in docs/operations/lost-disk.md)");
+              + " a replay with the original keys repairs nothing (see 'Repair after a loss' in docs/operations/lost-disk.md)");
       checkArgument(
           isConfirmed,
           "the loss becomes permanent, even if a disk returns later; confirm with --yes");

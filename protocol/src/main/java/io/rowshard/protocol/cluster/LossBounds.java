@@ -27,11 +27,6 @@ public final class LossBounds {
         .setLossNumber(Math.max(first.getLossNumber(), second.getLossNumber()))
         .setPosition(Math.max(first.getPosition(), second.getPosition()))
         .setAcceptanceMillis(Math.max(first.getAcceptanceMillis(), second.getAcceptanceMillis()))
-        .setWindowStartMillis(Math.min(first.getWindowStartMillis(), second.getWindowStartMillis()))
-        .setWindowEndMillis(
-            first.getWindowEndMillis() == 0 || second.getWindowEndMillis() == 0
-                ? 0
-                : Math.max(first.getWindowEndMillis(), second.getWindowEndMillis()))
         .build();
   }
 

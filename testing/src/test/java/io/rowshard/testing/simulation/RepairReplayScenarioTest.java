@@ -5,14 +5,12 @@ import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.client.Delete;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Increment;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
-import io.rowshard.client.Row;
 import io.rowshard.client.RowMutations;
 import io.rowshard.client.WriteResult;
 import io.rowshard.protocol.cluster.Manifests;
@@ -20,8 +18,8 @@ import io.rowshard.protocol.proto.RunInfo;
 import io.rowshard.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,13 +28,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** Puts and deletes with idempotency keys are replayed after the loss of a run. */
+/**
+ * After the loss of a run, no repeat with an idempotency key changes a row, and the manual's replay
+ * with new writes restores all puts and deletes.
+ */
 @ForEachSeed
 final class RepairReplayScenarioTest {
   private static final int ROW_COUNT = 12;
+
+  /** A put or delete of the input, and the mutation that a worker sends for it. */
+  private record Event(Mutation unkeyedWrite, Mutation keyedWrite) {}
 
   private final long seed;
   private final Scenario scenario;
@@ -49,192 +51,206 @@ final class RepairReplayScenarioTest {
     simulation = scenario.simulation;
   }
 
-  @Test
-  void replayInOrderRestoresEveryRowAndFurtherRepeatsChangeNothing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsInAnyOrderChangeNothingAndTheReplayRestoresEveryRow(boolean usesNewKeys) {
     Random random = new Random(seed);
-    List<Mutation> input = new ArrayList<>();
+    List<Event> input = new ArrayList<>();
     for (int runIndex = 0; runIndex < 3; runIndex++) {
-      List<Mutation> writes = new ArrayList<>();
-      for (int index = 0; index < (runIndex == 1 ? 30 : 8); index++) {
-        byte[] row = toBytes("row-" + random.nextInt(ROW_COUNT));
-        writes.add(
-            addKey(
-                switch (random.nextInt(5)) {
-                  case 0 -> new RowMutations(TABLE, row).add(new Delete(TABLE, row));
-                  case 1 -> new RowMutations(TABLE, row).add(new Delete(TABLE, row).add("value"));
-                  default -> createPut(row, runIndex + "-" + index);
-                },
-                random.nextBoolean()));
-      }
-      saveRun(writes);
-      input.addAll(writes);
+      List<Event> events =
+          Stream.generate(() -> createRandomEvent(random)).limit(runIndex == 1 ? 30 : 8).toList();
+      saveRun(events);
+      input.addAll(events);
     }
     List<String> expectedValues = readValues();
     loseRun(1);
-    assertThat(readValues()).isNotEqualTo(expectedValues);
+    List<String> remainingValues = readValues();
+    assertThat(remainingValues).isNotEqualTo(expectedValues);
 
-    input.forEach(this::replayMutation);
+    List<Event> repeats = new ArrayList<>(input);
+    Collections.shuffle(repeats, random);
+    for (Event repeat : repeats) {
+      repeatEvent(repeat);
+      assertThat(readValues()).isEqualTo(remainingValues);
+    }
+
+    for (Event event : input) {
+      Mutation write = event.unkeyedWrite();
+      scenario.save(
+          usesNewKeys
+              ? new RowMutations(TABLE, write.getRowKey())
+                  .add(write)
+                  .idempotencyKey(
+                      toBytes("repair-" + keyCount++),
+                      scenario.observerProcess.getWallClockMillis())
+              : write);
+      repeatEvent(input.get(random.nextInt(input.size())));
+    }
     assertThat(readValues()).isEqualTo(expectedValues);
 
     scenario.flushTable();
     scenario.crashOwner();
-    input.forEach(this::replayMutation);
-    assertThat(readValues()).isEqualTo(expectedValues);
+    for (Event repeat : repeats) {
+      repeatEvent(repeat);
+      assertThat(readValues()).isEqualTo(expectedValues);
+    }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lateRepeatKeepsALaterPut(boolean followsAcceptance) {
-    Mutation lost = addKey(createPut(KEY, "lost"), /* hasEventTime= */ true);
-    saveRun(List.of(Scenario.createPut("earlier")));
+    Event lost = createEvent(createPut(KEY, "lost"));
+    saveRun(List.of(createEvent(createPut(KEY, "earlier"))));
     saveRun(List.of(lost));
     if (!followsAcceptance) {
-      saveRun(List.of(Scenario.createPut("later")));
+      saveRun(List.of(createEvent(createPut(KEY, "later"))));
     }
     loseRun(1);
     if (followsAcceptance) {
-      scenario.save(Scenario.createPut("later"));
+      scenario.save(createPut(KEY, "later"));
     }
 
-    assertThat(scenario.awaitFailure(scenario.client.write(lost)).getCode())
+    assertThat(scenario.awaitFailure(scenario.client.write(lost.keyedWrite())).getCode())
         .isEqualTo(ErrorCode.KEY_EXPIRED);
-    assertThat(scenario.readText("value")).isEqualTo("later");
+    assertThat(readValue(KEY)).isEqualTo("later");
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void lateRepeatKeepsALaterDelete() {
-    Mutation lost = addKey(createPut(KEY, "lost"), /* hasEventTime= */ true);
-    saveRun(List.of(Scenario.createPut("earlier")));
-    saveRun(List.of(lost));
-    saveRun(List.of(new Delete(TABLE, KEY)));
-    loseRun(1);
+    Event lost = createEvent(createPut(KEY, "lost"));
+    loseEvent(lost, createEvent(new Delete(TABLE, KEY)));
 
-    replayMutation(lost);
+    repeatEvent(lost);
 
-    Optional<Row> row = simulation.await(scenario.client.get(TABLE, KEY));
-    row.ifPresent(cells -> assertThat(cells.getValue("value")).isEqualTo(toBytes("lost")));
-    assertSoftly(softly -> softly.assertThat(row).isEmpty());
+    assertThat(readValue(KEY)).isEqualTo("absent");
   }
 
   @Test
-  void lateRepeatKeepsARestoredPut() {
-    List<Mutation> input =
-        Stream.of("earlier", "first", "second")
-            .map(value -> addKey(createPut(KEY, value), /* hasEventTime= */ false))
-            .toList();
-    saveRun(input.subList(0, 1));
-    saveRun(input.subList(1, 3));
+  void lateRepeatKeepsALaterPutWithAnOldTimestamp() {
+    long timestampMillis = scenario.observerProcess.getWallClockMillis();
+    saveRun(List.of(createEvent(new Delete(TABLE, KEY))));
+    Event lost = createEvent(createPut(KEY, "lost"));
+    saveRun(List.of(lost, createEvent(new Delete(TABLE, KEY))));
+    saveRun(List.of(createEvent(createTimestampedPut(timestampMillis - 60_000, "later"))));
     loseRun(1);
-    input.subList(1, 3).forEach(scenario::save);
 
-    for (Mutation repeat : input.subList(0, 2)) {
-      assertThat(scenario.save(repeat).isDuplicate()).isTrue();
-    }
-    assertThat(scenario.readText("value")).isEqualTo("second");
+    repeatEvent(lost);
+
+    assertThat(readValue(KEY)).isEqualTo("later");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replayOfATimestampedPutKeepsLaterWrites(boolean isDeleted) {
     long timestampMillis = scenario.observerProcess.getWallClockMillis();
-    Mutation lost = createTimestampedPut(timestampMillis, "lost");
-    Mutation later =
-        isDeleted ? createKeyedDelete() : createTimestampedPut(timestampMillis, "later");
-    loseWrites(List.of(lost), List.of(later));
+    Event lost = createEvent(createTimestampedPut(timestampMillis, "lost"));
+    Event later =
+        createEvent(
+            isDeleted ? new Delete(TABLE, KEY) : createTimestampedPut(timestampMillis, "later"));
+    loseEvent(lost, later);
 
-    Stream.of(lost, later).forEach(this::replayMutation);
+    Stream.of(lost, later).forEach(this::repeatEvent);
+    assertThat(readValue(KEY)).isEqualTo(isDeleted ? "absent" : "later");
 
-    assertThat(readValue()).isEqualTo(isDeleted ? "absent" : "later");
+    replayInput(List.of(lost, later));
+    assertThat(readValue(KEY)).isEqualTo(isDeleted ? "absent" : "later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newPutDuringTheRepairIsRefusedOrOutlastsEachRepeat(boolean hasEventTime) {
+    Event lost = createEvent(createPut(KEY, "lost"));
+    loseEvent(lost, createEvent(createPut(toBytes("other"), "later")));
+    String remainingValue = readValue(KEY);
+    RowMutations put = new RowMutations(TABLE, KEY).add(createPut(KEY, "new"));
+
+    if (hasEventTime) {
+      scenario.save(put.idempotencyKey(KEY, scenario.observerProcess.getWallClockMillis()));
+    } else {
+      assertThat(scenario.awaitFailure(scenario.client.write(put.idempotencyKey(KEY))).getCode())
+          .isEqualTo(ErrorCode.REPAIR_PENDING);
+    }
+    repeatEvent(lost);
+
+    assertThat(readValue(KEY)).isEqualTo(hasEventTime ? "new" : remainingValue);
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void replayKeepsAPutThatWasSavedDuringTheRepair() {
-    Mutation lost = addKey(createPut(KEY, "lost"), /* hasEventTime= */ true);
-    loseWrites(List.of(lost), List.of(createPut(toBytes("other"), "later")));
-    replayMutation(addKey(createPut(KEY, "new"), /* hasEventTime= */ false));
-    boolean isSaved = readValue().equals("new");
-
-    replayMutation(lost);
-
-    assertValueSoftly(isSaved ? "new" : "lost");
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void replayAfterAnEarlyRepeatKeepsALaterDelete() {
-    Mutation lost = addKey(createPut(KEY, "lost"), /* hasEventTime= */ true);
-    Mutation later = createKeyedDelete();
-    loseWrites(List.of(lost), List.of(later));
+    Event lost = createEvent(createPut(KEY, "lost"));
+    Event later = createEvent(new Delete(TABLE, KEY));
+    loseEvent(lost, later);
 
-    Stream.of(later, lost, later).forEach(this::replayMutation);
+    Stream.of(later, lost, later).forEach(this::repeatEvent);
+    assertThat(readValue(KEY)).isEqualTo("absent");
 
-    assertValueSoftly("absent");
+    replayInput(List.of(lost, later));
+    assertThat(readValue(KEY)).isEqualTo("absent");
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void replayKeepsADeleteThatAlsoIncrements() {
-    Mutation lost = addKey(createPut(KEY, "lost"), /* hasEventTime= */ true);
-    Mutation later =
-        addKey(
-            new RowMutations(TABLE, KEY)
-                .add(new Delete(TABLE, KEY).add("value"))
-                .add(new Increment(TABLE, KEY).add("count", 1)),
+    Event lost = createEvent(createPut(KEY, "lost"));
+    Event later =
+        createEvent(
+            new Delete(TABLE, KEY).add("value"),
+            /* hasIncrement= */ true,
             /* hasEventTime= */ true);
-    loseWrites(List.of(lost), List.of(later));
+    loseEvent(lost, later);
 
-    Stream.of(lost, later).forEach(this::replayMutation);
+    Stream.of(lost, later).forEach(this::repeatEvent);
+    assertThat(readValue(KEY)).isEqualTo("absent");
 
-    assertValueSoftly("absent");
+    replayInput(List.of(lost, later));
+    assertThat(readValue(KEY)).isEqualTo("absent");
+    assertThat(scenario.save(new Increment(TABLE, KEY).add("count", 0)).getLong("count")).isOne();
   }
 
-  /** The only permitted other value is that of the lost put. */
-  private void assertValueSoftly(String expectedValue) {
-    String value = readValue();
-    assertThat(value).isIn(expectedValue, "lost");
-    assertSoftly(softly -> softly.assertThat(value).isEqualTo(expectedValue));
+  private Event createRandomEvent(Random random) {
+    byte[] row = toBytes("row-" + random.nextInt(ROW_COUNT));
+    Mutation write =
+        switch (random.nextInt(5)) {
+          case 0 -> new Delete(TABLE, row);
+          case 1 -> new Delete(TABLE, row).add("value");
+          default -> createPut(row, "value-" + keyCount);
+        };
+    return createEvent(write, /* hasIncrement= */ random.nextInt(4) == 0, random.nextBoolean());
   }
 
-  private String readValue() {
-    return simulation
-        .await(scenario.client.get(TABLE, KEY))
-        .map(row -> row.getValue("value"))
-        .map(value -> new String(value, UTF_8))
-        .orElse("absent");
+  private Event createEvent(Mutation write) {
+    return createEvent(write, /* hasIncrement= */ false, /* hasEventTime= */ true);
   }
 
-  private void loseWrites(List<Mutation> lostWrites, List<Mutation> laterWrites) {
-    saveRun(List.of(createPut(toBytes("other"), "earlier")));
-    saveRun(lostWrites);
-    saveRun(laterWrites);
+  private Event createEvent(Mutation write, boolean hasIncrement, boolean hasEventTime) {
+    RowMutations steps = new RowMutations(TABLE, write.getRowKey()).add(write);
+    if (hasIncrement) {
+      steps.add(new Increment(TABLE, write.getRowKey()).add("count", 1));
+    }
+    byte[] key = toBytes("event-" + keyCount++);
+    return new Event(
+        write,
+        hasEventTime
+            ? steps.idempotencyKey(key, scenario.observerProcess.getWallClockMillis() - 60_000)
+            : steps.idempotencyKey(key));
+  }
+
+  private static Put createPut(byte[] row, String value) {
+    return new Put(TABLE, row).add("value", toBytes(value));
+  }
+
+  private static Put createTimestampedPut(long timestampMillis, String value) {
+    return new Put(TABLE, KEY).add("value", timestampMillis, toBytes(value));
+  }
+
+  private void loseEvent(Event lost, Event later) {
+    saveRun(List.of(createEvent(createPut(toBytes("other"), "earlier"))));
+    saveRun(List.of(lost));
+    saveRun(List.of(later));
     loseRun(1);
   }
 
-  private Mutation createKeyedDelete() {
-    return addKey(
-        new RowMutations(TABLE, KEY).add(new Delete(TABLE, KEY)), /* hasEventTime= */ true);
-  }
-
-  private Mutation createTimestampedPut(long timestampMillis, String value) {
-    Put put = new Put(TABLE, KEY).add("value", timestampMillis, toBytes(value));
-    return addKey(new RowMutations(TABLE, KEY).add(put), /* hasEventTime= */ true);
-  }
-
-  private static RowMutations createPut(byte[] row, String value) {
-    return new RowMutations(TABLE, row).add(new Put(TABLE, row).add("value", toBytes(value)));
-  }
-
-  private Mutation addKey(RowMutations mutation, boolean hasEventTime) {
-    byte[] key = toBytes("event-" + keyCount++);
-    return hasEventTime
-        ? mutation.idempotencyKey(key, scenario.observerProcess.getWallClockMillis() - 60_000)
-        : mutation.idempotencyKey(key);
-  }
-
-  private void saveRun(List<Mutation> writes) {
-    writes.forEach(scenario::save);
+  private void saveRun(List<Event> events) {
+    events.forEach(event -> scenario.save(event.keyedWrite()));
     scenario.flushTable();
     simulation.runFor(Duration.ofSeconds(1));
   }
@@ -247,9 +263,9 @@ final class RepairReplayScenarioTest {
     simulation.await(scenario.client.get(TABLE, KEY)); // The client learns of the new epoch.
   }
 
-  /** Ignores the refusals that the manual's replay ignores. */
-  private void replayMutation(Mutation mutation) {
-    CompletableFuture<WriteResult> write = scenario.client.write(mutation);
+  /** Repeats {@code event} with its key, as a worker does. */
+  private void repeatEvent(Event event) {
+    CompletableFuture<WriteResult> write = scenario.client.write(event.keyedWrite());
     simulation.runUntil(write::isDone);
     if (write.isCompletedExceptionally()) {
       assertThat(scenario.awaitFailure(write).getCode())
@@ -257,10 +273,22 @@ final class RepairReplayScenarioTest {
     }
   }
 
+  /** Step 2 of the manual's repair. */
+  private void replayInput(List<Event> input) {
+    input.forEach(event -> scenario.save(event.unkeyedWrite()));
+  }
+
+  private String readValue(byte[] key) {
+    return simulation
+        .await(scenario.client.get(TABLE, key))
+        .map(row -> row.getValue("value"))
+        .map(value -> new String(value, UTF_8))
+        .orElse("absent");
+  }
+
   private List<String> readValues() {
     return IntStream.range(0, ROW_COUNT)
-        .mapToObj(index -> simulation.await(scenario.client.get(TABLE, toBytes("row-" + index))))
-        .map(row -> row.map(cells -> new String(cells.getValue("value"), UTF_8)).orElse("absent"))
+        .mapToObj(index -> readValue(toBytes("row-" + index)))
         .toList();
   }
 }

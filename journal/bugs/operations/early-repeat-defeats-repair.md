@@ -6,4 +6,6 @@
 
 **Cause.** Each mutation runs at most once during a repair, and all restored cells have the same timestamp, so their order is unknown.
 
-**Test.** Expected to fail: `RepairReplayScenarioTest.replayAfterAnEarlyRepeatKeepsALaterDelete`.
+**Fix.** No mutation with a key [runs again during a repair](../../design/operations/repair-replay.md), and the replay consists of new writes.
+
+**Test.** `RepairReplayScenarioTest.replayAfterAnEarlyRepeatKeepsALaterDelete`.

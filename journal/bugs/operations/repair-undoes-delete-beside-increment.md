@@ -6,4 +6,6 @@
 
 **Cause.** A duplicate with an increment, an append or a condition never runs again, so it removes no restored cell.
 
-**Test.** Expected to fail: `RepairReplayScenarioTest.replayKeepsADeleteThatAlsoIncrements`.
+**Fix.** No mutation with a key [runs again during a repair](../../design/operations/repair-replay.md), and the replay consists of new writes.
+
+**Test.** `RepairReplayScenarioTest.replayKeepsADeleteThatAlsoIncrements`.

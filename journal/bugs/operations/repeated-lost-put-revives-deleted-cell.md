@@ -6,4 +6,6 @@
 
 **Cause.** A lookup returns no time for an absent cell, and a compaction can have dropped the tombstone. Refusing every put of an absent cell would restore no lost insert.
 
-**Test.** Expected to fail: `RepairReplayScenarioTest.lateRepeatKeepsALaterDelete`.
+**Fix.** No mutation with a key [runs again during a repair](../../design/operations/repair-replay.md), and the replay consists of new writes.
+
+**Test.** `RepairReplayScenarioTest.lateRepeatKeepsALaterDelete`.

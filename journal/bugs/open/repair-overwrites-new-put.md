@@ -1,9 +1,0 @@
-# A put that is saved during a repair is overwritten by older mutations
-
-**Found by** a model-run test of the repair after a loss.
-
-**Symptom.** A new put has a key and no event time, as in Python by default, and succeeds before `finish-repair`. The replay of an older put or delete then replaces it. Release 0.3.0 refused the new put.
-
-**Cause.** The server takes it for a replay, and gives it the timestamp of the acceptance, which every replay may change. A fix needs a replay that identifies itself, or must refuse all such keys again.
-
-**Test.** Expected to fail: `RepairReplayScenarioTest.replayKeepsAPutThatWasSavedDuringTheRepair`.
