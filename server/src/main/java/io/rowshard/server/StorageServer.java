@@ -93,8 +93,7 @@ public final class StorageServer {
     RpcServer clientRpc = new RpcServer(network, budget.responses().getLimitBytes());
     RpcServer peerRpc = new RpcServer(network, MAX_PENDING_PEER_BYTES);
     ServerMetrics metrics = new ServerMetrics(registry);
-    DelayMonitor delays =
-        new DelayMonitor(loop, metrics, CpuPressure.start(heartbeatLoop)::getShare);
+    DelayMonitor delays = new DelayMonitor(loop, metrics, CpuPressure.start(heartbeatLoop));
     ServerContext context =
         new ServerContext(
             config,

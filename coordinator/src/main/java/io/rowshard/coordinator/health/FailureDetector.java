@@ -152,7 +152,7 @@ public final class FailureDetector {
   /** Formats the last heartbeat's delays and load, for the log. */
   static String describeLoad(Server server) {
     HeartbeatRequest heartbeat = server.contact.heartbeat;
-    return "range_count=%d delay_millis=(write=%d median_write=%d loop=%d disk=%d round_trip=%d stall=%d) rows_per_second=%d cpu_pressure_percent=%d"
+    return "range_count=%d delay_millis=(write=%d median_write=%d loop=%d disk=%d round_trip=%d stall=%d) rows_per_second=%d cpu_pressure_percent=%d recent_cpu_pressure_percent=%d"
         .formatted(
             server.getRanges().size(),
             heartbeat.getMaxWriteLatencyMillis(),
@@ -162,7 +162,8 @@ public final class FailureDetector {
             heartbeat.getRoundTripMillis(),
             heartbeat.getLogStallMillis(),
             Math.round(heartbeat.getRowsPerSecond()),
-            Math.round(100 * heartbeat.getDelays().getCpuPressure()));
+            Math.round(100 * heartbeat.getDelays().getCpuPressure()),
+            Math.round(100 * heartbeat.getDelays().getRecentCpuPressure()));
   }
 
   /** Probes the server at once if the connection of {@code responder} closes. */

@@ -12,10 +12,14 @@ public final class CpuPressure {
   /** A sample of this age has 1/e of its weight. It is the mean age in a window of 5 s. */
   private static final long DECAY_NANOS = MILLISECONDS.toNanos(2500);
 
+  /** The interval between a server's statuses. */
+  private static final long RECENT_DECAY_NANOS = MILLISECONDS.toNanos(250);
+
   /** Exceeds a timer's inaccuracy and an ordinary wake-up. */
   private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(2);
 
   private volatile double share;
+  private volatile double recentShare;
 
   /** Starts to sample on {@code idleLoop}. Any thread may call this. */
   public static CpuPressure start(EventLoop idleLoop) {
@@ -31,6 +35,11 @@ public final class CpuPressure {
     return share;
   }
 
+  /** Returns a moving average that shows a change within one status. Thread-safe. */
+  double getRecentShare() {
+    return recentShare;
+  }
+
   /**
    * A late sample stands for the stall's part before the due time as well: about half an interval
    * of a long stall, or the short stalls that no sample met.
@@ -38,8 +47,12 @@ public final class CpuPressure {
   private void addSample(long lagNanos) {
     double elapsedNanos = (double) (LagSampler.INTERVAL_NANOS + lagNanos);
     long stalledNanos = lagNanos >= MIN_STALL_NANOS ? LagSampler.INTERVAL_NANOS / 2 + lagNanos : 0;
-    double weight = -StrictMath.expm1(-elapsedNanos / DECAY_NANOS);
-    double lastShare = share;
-    share = lastShare + weight * (stalledNanos / elapsedNanos - lastShare);
+    double sample = stalledNanos / elapsedNanos;
+    share = computeAverage(share, sample, elapsedNanos / DECAY_NANOS);
+    recentShare = computeAverage(recentShare, sample, elapsedNanos / RECENT_DECAY_NANOS);
+  }
+
+  private static double computeAverage(double previous, double sample, double elapsedDecays) {
+    return previous - StrictMath.expm1(-elapsedDecays) * (sample - previous);
   }
 }

@@ -10,7 +10,6 @@ import io.rowshard.protocol.proto.LatencySummary;
 import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.server.ServerMetrics;
-import java.util.function.DoubleSupplier;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -25,7 +24,7 @@ public final class DelayMonitor {
 
   private final EventLoop loop;
   private final ServerMetrics metrics;
-  private final DoubleSupplier cpuPressure;
+  private final CpuPressure cpuPressure;
   private final LagSampler sampler;
   private final DelayReport.Builder report = DelayReport.newBuilder();
   private double arrivalFraction;
@@ -39,7 +38,7 @@ public final class DelayMonitor {
   private final Histogram writeMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram readMicros = new Histogram(SIGNIFICANT_DIGITS);
 
-  public DelayMonitor(EventLoop loop, ServerMetrics metrics, DoubleSupplier cpuPressure) {
+  public DelayMonitor(EventLoop loop, ServerMetrics metrics, CpuPressure cpuPressure) {
     this.loop = loop;
     this.metrics = metrics;
     this.cpuPressure = cpuPressure;
@@ -47,7 +46,7 @@ public final class DelayMonitor {
     metrics.registerGauge(
         "cpu.pressure",
         "Share of the last seconds in which the process could not run",
-        cpuPressure::getAsDouble);
+        cpuPressure::getShare);
   }
 
   private void recordLag(long lagNanos) {
@@ -124,7 +123,10 @@ public final class DelayMonitor {
   }
 
   public DelayReport getReport() {
-    return report.setCpuPressure((float) cpuPressure.getAsDouble()).build();
+    return report
+        .setCpuPressure((float) cpuPressure.getShare())
+        .setRecentCpuPressure((float) cpuPressure.getRecentShare())
+        .build();
   }
 
   private static LatencySummary takeSummary(Histogram micros) {

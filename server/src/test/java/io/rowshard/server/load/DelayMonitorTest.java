@@ -21,8 +21,7 @@ final class DelayMonitorTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedProcess loop = simulation.addMachine("server").startProcess();
   private final DelayMonitor monitor =
-      new DelayMonitor(
-          loop, new ServerMetrics(new SimpleMeterRegistry()), CpuPressure.start(loop)::getShare);
+      new DelayMonitor(loop, new ServerMetrics(new SimpleMeterRegistry()), CpuPressure.start(loop));
 
   @ParameterizedTest
   @CsvSource({"0.2, 150", "0.5, 150", "0.9, 250", "0.3, 40"})
@@ -48,6 +47,18 @@ final class DelayMonitorTest {
   private void serve(long arrivalNanos, Histogram trueMicros) {
     trueMicros.recordValue(NANOSECONDS.toMicros(simulation.getNowNanos() - arrivalNanos));
     monitor.recordWrite(monitor.estimateWaitNanos(loop.getMonotonicNanos()), 0, 0);
+  }
+
+  @Test
+  void recentCpuPressureFollowsAChangeWithinASecond() {
+    loop.getMachine().setCpuSteal(0.95, Duration.ofMillis(20), Duration.ofMillis(250));
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(monitor.getReport().getRecentCpuPressure()).isGreaterThan(0.8f);
+    assertThat(monitor.getReport().getCpuPressure()).isLessThan(0.35f);
+
+    loop.getMachine().clearCpuSteal();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(monitor.getReport().getRecentCpuPressure()).isLessThan(0.1f);
   }
 
   @Test

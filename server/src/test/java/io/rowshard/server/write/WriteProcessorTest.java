@@ -36,6 +36,7 @@ import io.rowshard.server.ServerMetrics;
 import io.rowshard.server.admission.Admission;
 import io.rowshard.server.admission.MemoryBudget;
 import io.rowshard.server.admission.Quotas;
+import io.rowshard.server.load.CpuPressure;
 import io.rowshard.server.load.DelayMonitor;
 import io.rowshard.server.load.LoadMonitor;
 import io.rowshard.server.range.Range;
@@ -130,7 +131,7 @@ final class WriteProcessorTest {
                 new LoadMonitor(
                     new SimpleMeterRegistry(),
                     map,
-                    new DelayMonitor(loop, metrics, () -> 0),
+                    new DelayMonitor(loop, metrics, CpuPressure.start(loop)),
                     1 << 20,
                     1),
                 0),
