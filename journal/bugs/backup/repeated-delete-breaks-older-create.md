@@ -6,8 +6,8 @@
 
 **Cause:** The repetition replaced the running deletion's claim with a tombstone, which 0.3.0 ignores.
 
-**Fix:** The tombstone has the claim's UUID and hides it from this release. Only `--other-deletes-are-stopped` removes the claim's file, as in 0.3.0.
+**Fix:** The tombstone has the claim's UUID and hides it from this release. The claim's file stays, [also with the flag](flag-exposes-older-create.md).
 
 **Cost:** One more listing while a deletion's claim exists.
 
-**Test:** `BackupDeletionTest.onlyTheFlagRemovesTheClaimOfAnotherDeletion`.
+**Test:** `BackupDeletionTest.releasedClaimKeepsItsFile`.

@@ -55,8 +55,7 @@ public final class BackupDeletion {
   }
 
   private Summary run(boolean areOtherDeletionsStopped) throws IOException {
-    Map<String, RunClaim> earlierDeletions =
-        areOtherDeletionsStopped ? claims.readAllDeletionClaims() : claims.readDeletionClaims();
+    Map<String, RunClaim> earlierDeletions = claims.readDeletionClaims();
     List<String> backupClaimNames = selectOwnClaims(claims.readBackupClaims());
     if (backupClaimNames.isEmpty()
         && selectOwnClaims(earlierDeletions).isEmpty()
@@ -97,9 +96,6 @@ public final class BackupDeletion {
       if (areOtherDeletionsStopped || isOwnName(deletion.getValue().getSnapshotName())) {
         claims.releaseDeletionClaim(deletion.getKey(), deletion.getValue());
       }
-    }
-    if (areOtherDeletionsStopped) {
-      repository.deleteFiles(List.copyOf(earlierDeletions.keySet()));
     }
     repository.deleteFiles(List.of(claimName));
     return new Summary(fileCount, deletedBytes, claims.readDeletionClaims().size());

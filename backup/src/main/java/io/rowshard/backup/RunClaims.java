@@ -128,17 +128,12 @@ final class RunClaims {
 
   /** Returns the unreleased claims of running and interrupted deletions, by file name. */
   Map<String, RunClaim> readDeletionClaims() throws IOException {
-    Map<String, RunClaim> claims = readAllDeletionClaims();
+    Map<String, RunClaim> claims = readClaims(DELETION_SUFFIX);
     if (!claims.isEmpty()) {
       Set<String> tombstoneNames = Set.copyOf(repository.listManifestDirectory(TOMBSTONE_SUFFIX));
       claims.keySet().removeIf(name -> tombstoneNames.contains(getTombstoneName(name)));
     }
     return claims;
-  }
-
-  /** Includes the released claims whose files remain. */
-  Map<String, RunClaim> readAllDeletionClaims() throws IOException {
-    return readClaims(DELETION_SUFFIX);
   }
 
   /** Call it after {@link #readDeletionClaims}, so that a concurrent release hides no claim. */

@@ -24,6 +24,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BackupDeletionTest {
   private static final int PART_BYTES = 10;
@@ -87,7 +89,11 @@ final class BackupDeletionTest {
           });
       assertThat(store.files.keySet())
           .as(description)
-          .allMatch(name -> name.endsWith(".tombstone"));
+          .allMatch(
+              name ->
+                  name.endsWith(".tombstone")
+                      || (name.endsWith(".deleting")
+                          && store.files.containsKey(name.replace(".deleting", ".tombstone"))));
     }
     assertThat(completedCount).isGreaterThan(300);
   }
@@ -167,18 +173,18 @@ final class BackupDeletionTest {
   }
 
   /** Release 0.3.0 ignores tombstones, and waits only while the claim's file exists. */
-  @Test
-  void onlyTheFlagRemovesTheClaimOfAnotherDeletion() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasedClaimKeepsItsFile(boolean areOtherDeletionsStopped) throws IOException {
     createBackup("first");
     claimForDeletion("first", 1, 2);
 
-    store.runCommand((repository, call) -> deleteIfPresent(repository, "first"));
+    store.runCommand(
+        (repository, call) -> deleteIfPresent(repository, "first", areOtherDeletionsStopped));
 
     assertThat(store.files.keySet()).filteredOn(name -> name.endsWith(".deleting")).hasSize(1);
     assertThat(listStates()).isEmpty();
     createBackup("third");
-    store.runCommand((repository, call) -> BackupDeletion.deleteBackup(repository, "first", true));
-    assertThat(store.files.keySet()).noneMatch(name -> name.endsWith(".deleting"));
     assertThat(listStates()).isEqualTo(Map.of("third", State.COMPLETE));
   }
 
