@@ -138,6 +138,7 @@ final class BlockingAdmin implements Admin {
   public void restoreSnapshot(
       String snapshot, String table, String newTable, Set<RestoreOption> options) {
     Blocking.await(admin.restoreSnapshot(snapshot, table, newTable, options));
+    schemaMigration.migrateRestoredTables(List.of(newTable));
   }
 
   @Override
@@ -310,7 +311,7 @@ final class BlockingAdmin implements Admin {
   @Override
   public void finalizeUpgrade() {
     Blocking.await(admin.finalizeUpgrade());
-    schemaMigration.migrateSchemas();
+    schemaMigration.migrateSchemas(table -> true);
   }
 
   @Override

@@ -6,22 +6,41 @@ import io.rowshard.client.SchemaAdmin.EncodedSchema;
 import io.rowshard.protocol.cluster.StoredSchema;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
- * Moves the HBase schemas of each {@link SchemaRow} into their tables, because only a table's own
- * schema reaches its standby and its backups. It may be repeated, and run beside schema changes.
+ * For the command line, not for applications. Moves the HBase schemas of each {@link SchemaRow}
+ * into their tables, because only a table's own schema reaches its standby and its backups. It may
+ * be repeated, and run beside schema changes.
  */
-final class SchemaMigration {
+public final class SchemaMigration {
   private final RowshardClient client;
 
-  SchemaMigration(RowshardClient client) {
+  public SchemaMigration(RowshardClient client) {
     this.client = client;
   }
 
-  void migrateSchemas() {
+  /** Call this after a restore. If it includes {@link SchemaRow#TABLE}, any table may need that. */
+  public void migrateRestoredTables(List<String> restoredTables) {
+    try {
+      // Version 1 has no standbys, and its finalization moves every schema.
+      if (client.admin().getUpgradeStatus().clusterVersion() > 1) {
+        migrateSchemas(
+            table -> restoredTables.contains(table) || restoredTables.contains(SchemaRow.TABLE));
+      }
+    } catch (RowshardException e) {
+      throw new RowshardException(
+          e.getCode(),
+          "the restore of tables=%s is complete, but HBase descriptors may remain in table '%s', which a standby lacks; run 'upgrade finalize' to move them: %s"
+              .formatted(restoredTables, SchemaRow.TABLE, e.getMessage()),
+          e);
+    }
+  }
+
+  void migrateSchemas(Predicate<String> tableFilter) {
     List<String> tables = client.admin().listTables().stream().map(TableDescription::name).toList();
     if (tables.contains(SchemaRow.TABLE)) {
-      tables.forEach(this::migrateSchema);
+      tables.stream().filter(tableFilter).forEach(this::migrateSchema);
     }
   }
 

@@ -3,7 +3,6 @@ package io.rowshard.hbase;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.rowshard.cli.LocalCluster;
@@ -65,8 +64,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Schema changes that fail, are interrupted or run concurrently, and schemas after a restore. */
 @NeedsHBaseRuntime
@@ -386,14 +383,26 @@ final class SchemaChangeTest {
 
   /** A standby gets only the table's own schema. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void restoredVersion2TableHasItsOwnSchema() throws IOException {
     TableName copy = TableName.valueOf("unmigrated");
     restoreVersion2Table(copy);
 
     assertThat(admin.getDescriptor(copy)).isEqualTo(createDescriptor(copy, FAMILY));
-    byte[] schema = schemas.loadTable(copy).state().schema();
-    assertSoftly(softly -> softly.assertThat(schema).isNotEmpty());
+    assertThat(schemas.loadTable(copy).state().schema()).isNotEmpty();
+  }
+
+  @Test
+  void version2TableGetsItsSchemaWhenTheSchemaTableIsRestoredLater() throws IOException {
+    TableName copy = TableName.valueOf("early_copy");
+    createVersion2Table(TableName.valueOf("early"), FAMILY);
+    client.admin().createSnapshot("early", List.of("early", SchemaRow.TABLE));
+    client.admin().dropTable(SchemaRow.TABLE);
+    client.admin().restoreSnapshot("early", "early", "early_copy");
+
+    client.admin().restoreSnapshot("early", SchemaRow.TABLE, SchemaRow.TABLE);
+
+    assertThat(schemas.loadTable(copy).state().schema()).isNotEmpty();
+    assertThat(admin.getDescriptor(copy)).isEqualTo(createDescriptor(copy, FAMILY));
   }
 
   @Test

@@ -147,6 +147,7 @@ final class SnapshotUpgradeTest {
       try (RowshardClient client = RowshardClient.connect(servers);
           Connection connection = openConnection(servers)) {
         assertNamespaceAndRegions(connection.getAdmin());
+        client.admin().dropTable(SchemaRow.TABLE); // A standby would lack it too.
         assertTable(connection, ENABLED_TABLE, BACKUP_ROUND_COUNT);
         assertKeyedCounter(client, DROPPED_TABLE, BACKUP_ROUND_COUNT);
       }

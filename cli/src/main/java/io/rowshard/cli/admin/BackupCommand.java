@@ -20,6 +20,7 @@ import io.rowshard.cli.data.ClientOptions;
 import io.rowshard.cli.data.Output;
 import io.rowshard.cli.data.TimeoutOption;
 import io.rowshard.client.RowshardClient;
+import io.rowshard.client.SchemaMigration;
 import io.rowshard.protocol.proto.BackupLocation;
 import io.rowshard.protocol.proto.BackupManifest;
 import io.rowshard.runtime.NettyRuntime;
@@ -114,16 +115,18 @@ public final class BackupCommand {
             readManifest(backup, options.getTimeout(DEFAULT_TIMEOUT)),
             tables == null ? List.of() : tables,
             suffix);
-    printTransfer(
-        output,
-        "restored",
+    BackupSummary summary =
         runTransfer(
             transferCount,
             options,
             output,
             cluster ->
                 new RestoreJob(cluster, location, manifest)
-                    .setAllowsFutureSnapshot(allowsFutureSnapshot)));
+                    .setAllowsFutureSnapshot(allowsFutureSnapshot));
+    try (RowshardClient client = options.connect()) {
+      new SchemaMigration(client).migrateRestoredTables(summary.tables());
+    }
+    printTransfer(output, "restored", summary);
   }
 
   @Command(
