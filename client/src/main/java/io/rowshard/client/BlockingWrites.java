@@ -48,7 +48,9 @@ final class BlockingWrites {
         core.addWrite(owner, mutation, /* mayExceedCapacity= */ true, expiryNanos);
     try {
       CompletableFuture<Void> writable =
-          waitsForQuota ? core.whenWritable(mutation.getTable()) : core.whenWritable();
+          waitsForQuota
+              ? core.whenWritable(mutation.getTable())
+              : core.whenWritableOrThrottled(mutation.getTable());
       if (!writable.isDone() || dispatcher.isBacklogged()) {
         // A finished write takes no space, so the rows of a slow server do not block its caller.
         awaitCapacity(CompletableFuture.anyOf(writable, result), expiryNanos);

@@ -151,7 +151,15 @@ public final class ClientCore {
 
   /** Like {@link #whenWritable()}, but also waits while writes are ahead of the table's quota. */
   public CompletableFuture<Void> whenWritable(String table) {
-    CompletableFuture<Void> tableWait = pipeline.getBuffer().getTableBacklogs().findWait(table);
+    return whenWritableAfter(pipeline.getBuffer().getTableBacklogs().findWait(table));
+  }
+
+  /** Like {@link #whenWritable()}, but also waits until {@link #isThrottled} knows the quota. */
+  public CompletableFuture<Void> whenWritableOrThrottled(String table) {
+    return whenWritableAfter(pipeline.getBuffer().getTableBacklogs().getLookups().findWait(table));
+  }
+
+  private CompletableFuture<Void> whenWritableAfter(@Nullable CompletableFuture<Void> tableWait) {
     return tableWait == null ? whenWritable() : tableWait.thenCompose(unused -> whenWritable());
   }
 

@@ -181,6 +181,18 @@ final class QuotaBacklogScenarioTest {
     assertProducersFailNoWrite();
   }
 
+  @Test
+  void connectedClientLearnsTheQuotaOfATableAtItsFirstWrite() {
+    steps.createTable("other", List.of(LOWER_KEY));
+    ClientCore client = scenario.addClient("producer", DELIVERY_TIMEOUT);
+    simulation.await(client.write(new Put("other", UPPER_KEY).add("v", new byte[1])));
+    setQuota(100);
+
+    startProducer(client, 6000, row -> 10);
+
+    assertProducersFailNoWrite();
+  }
+
   private void setQuota(int rowsPerSecond) {
     simulation.await(scenario.getAdmin().setQuota(TABLE, Quota.ofRowsPerSecond(rowsPerSecond)));
   }

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -32,6 +33,7 @@ public final class LocationCache {
   private final Map<String, TableRoutes> routesByTable = new LinkedHashMap<>();
   private List<Address> liveServers = List.of();
   private Map<String, WriteQuota> quotas = Map.of();
+  private @Nullable Set<String> routedTables;
   private final List<LongConsumer> rangeListeners = new ArrayList<>(2);
   private final BiConsumer<Address, String> ipAddressListener;
 
@@ -96,6 +98,14 @@ public final class LocationCache {
     return routesByTable.get(table);
   }
 
+  /** Returns an immutable set of the tables that have routes. */
+  public Set<String> getRoutedTables() {
+    if (routedTables == null) {
+      routedTables = Set.copyOf(routesByTable.keySet());
+    }
+    return routedTables;
+  }
+
   /** Returns the tables that have routes, in ascending order of their routes' version. */
   List<String> getCachedTableNames() {
     return routesByTable.entrySet().stream()
@@ -146,6 +156,7 @@ public final class LocationCache {
   private void removeRoutes(String table) {
     TableRoutes routes = routesByTable.remove(table);
     if (routes != null) {
+      routedTables = null;
       routes.reportRanges(serverId -> true);
     }
   }
@@ -199,6 +210,9 @@ public final class LocationCache {
   }
 
   private void applyRoutes(TableInfo table, MapUpdate update) {
+    if (!routesByTable.containsKey(table.getName())) {
+      routedTables = null;
+    }
     TableRoutes routes =
         routesByTable.computeIfAbsent(
             table.getName(), name -> new TableRoutes(table.getTableId(), this::reportRangeChange));

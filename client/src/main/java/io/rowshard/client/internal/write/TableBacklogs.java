@@ -8,6 +8,7 @@ import io.rowshard.protocol.proto.WriteQuota;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,16 +17,18 @@ import org.jspecify.annotations.Nullable;
  * See journal/design/server/quotas.md.
  */
 public final class TableBacklogs {
-  /** What a new client buffers before its writers wait for the first map, which has the quotas. */
-  private static final int MAX_BYTES_WITHOUT_MAP = 16 << 10;
-
   private final ClientContext context;
-  private final CompletableFuture<Void> firstMap = new CompletableFuture<>();
+  private final QuotaLookups lookups;
   private volatile Map<String, TableBacklog> backlogsByTable = Map.of();
   private Map<String, WriteQuota> mapQuotas = Map.of();
 
   TableBacklogs(ClientContext context) {
     this.context = context;
+    lookups = new QuotaLookups(context);
+  }
+
+  public QuotaLookups getLookups() {
+    return lookups;
   }
 
   @Nullable TableBacklog find(String table) {
@@ -34,8 +37,9 @@ public final class TableBacklogs {
 
   /** Returns what a blocking writer of {@code table} must wait for, or null. */
   public @Nullable CompletableFuture<Void> findWait(String table) {
-    if (!firstMap.isDone() && context.counters().getBufferedBytes() > MAX_BYTES_WITHOUT_MAP) {
-      return firstMap;
+    CompletableFuture<Void> lookup = lookups.findWait(table);
+    if (lookup != null) {
+      return lookup;
     }
     TableBacklog backlog = find(table);
     return backlog == null ? null : backlog.findWait();
@@ -80,7 +84,11 @@ public final class TableBacklogs {
   }
 
   /** Unblocks the writers that have space. Returns when to call again at the latest. */
-  long updateLimits(LocationCache cache, PendingWriteTracker tracker, long nowNanos) {
+  long updateLimits(
+      LocationCache cache,
+      PendingWriteTracker tracker,
+      Predicate<String> isFetching,
+      long nowNanos) {
     if (!cache.getQuotas().equals(mapQuotas)) {
       cache.getQuotas().forEach((table, quota) -> putQuota(table, quota, tracker));
     }
@@ -88,19 +96,7 @@ public final class TableBacklogs {
     if (!backlogsByTable.isEmpty()) {
       updateBacklogs(nowNanos);
     }
-    return firstMap.isDone() ? Long.MAX_VALUE : checkFirstMap(cache, tracker.getOldest(), nowNanos);
-  }
-
-  private long checkFirstMap(LocationCache cache, @Nullable PendingWrite oldest, long nowNanos) {
-    // An unreachable cluster must not block a writer whose buffer has space.
-    long dueNanos = oldest == null ? nowNanos : oldest.enqueueNanos + context.stallTimeoutNanos();
-    if (cache.getVersion() == 0 && nowNanos < dueNanos) {
-      return dueNanos;
-    }
-    if (cache.getVersion() > 0 || context.counters().getBufferedBytes() > MAX_BYTES_WITHOUT_MAP) {
-      firstMap.complete(null);
-    }
-    return Long.MAX_VALUE;
+    return lookups.finishLookups(cache.getRoutedTables(), isFetching, nowNanos);
   }
 
   private void updateBacklogs(long nowNanos) {
@@ -122,7 +118,7 @@ public final class TableBacklogs {
 
   /** Unblocks all writers for good. */
   void close() {
-    firstMap.complete(null);
+    lookups.close();
     backlogsByTable.values().forEach(TableBacklog::close);
   }
 }

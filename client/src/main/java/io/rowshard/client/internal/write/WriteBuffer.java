@@ -66,8 +66,12 @@ public final class WriteBuffer {
     wasFull |= isFull;
     TableBacklog backlog = tableBacklogs.find(write.table);
     boolean isTableFull = backlog != null && backlog.isFull();
+    boolean waitsForLookup = tableBacklogs.getLookups().addWrite(write);
     boolean isUrgent =
-        isFull || isTableFull || undrainedBytes + sizeBytes >= context.getBatchBytes();
+        isFull
+            || isTableFull
+            || waitsForLookup
+            || undrainedBytes + sizeBytes >= context.getBatchBytes();
     if (!isStepScheduled && (!isDrainDeferred || isUrgent)) {
       context.loop().executeWithin(isUrgent ? 0 : context.getLingerStepNanos(), stepTask);
       isStepScheduled = true;

@@ -187,7 +187,7 @@ public final class WritePipeline {
       requestStep();
     }
     stalls.limitBacklogs(sender.getServers(), nowNanos);
-    timer.runBy(tableBacklogs.updateLimits(cache, tracker, nowNanos));
+    timer.runBy(tableBacklogs.updateLimits(cache, tracker, router::hasLookup, nowNanos));
     buffer.release(tracker.takeReleasedBytes());
     monitor.recordBufferChange(nowNanos);
     sender.sendDueRequests(nowNanos);

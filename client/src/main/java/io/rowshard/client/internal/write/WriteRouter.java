@@ -267,6 +267,10 @@ final class WriteRouter {
     queuesByRangeId.remove(range.rangeId, range);
   }
 
+  boolean hasLookup(String table) {
+    return lookupsByTable.containsKey(table);
+  }
+
   private Lookup getLookup(String table) {
     return lookupsByTable.computeIfAbsent(table, this::startLookup);
   }
