@@ -47,8 +47,10 @@ public enum Feature {
   CLUSTER_SETTINGS(ClusterVersion.V2),
   /** A table's entry has a quota, which servers enforce. */
   QUOTAS(ClusterVersion.V2),
-  /** Manifests, tables and loss bounds record the times that bound a loss. */
+  /** Manifests, cursors, tables and loss bounds record the times that bound a loss. */
   LOSS_TIMES(ClusterVersion.V3),
+  /** A standby stops applying changes before its replication is deleted. */
+  STANDBY_DELETION(ClusterVersion.V3),
   /** A standby stores how its primary's expiry time differs from its own. */
   SOURCE_LAG(ClusterVersion.V3),
   /** An expiry pause can exclude the cells from before its start. */

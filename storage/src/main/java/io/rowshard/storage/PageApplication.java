@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.rowshard.protocol.ByteStrings;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.proto.ChangePage;
 import io.rowshard.protocol.proto.SourceProgress;
 import io.rowshard.protocol.proto.SourceProgress.CopyPoint;
@@ -217,6 +218,10 @@ final class PageApplication implements StandbySink.Page {
 
   private Status addState(SourceProgress.Builder progress) throws IOException {
     StateMerge merge = requireNonNull(stateMerge);
+    if (state.engine.features().isEnabled(Feature.LOSS_TIMES)) {
+      progress.setMaxEventTimeMillis(
+          Math.max(progress.getMaxEventTimeMillis(), page.getState().getMaxEventTimeMillis()));
+    }
     while (merge.advance()) {
       if (!isValidKey(merge.getKey())) {
         throw new IOException("an entry of a state page is malformed or outside its span");
@@ -230,7 +235,7 @@ final class PageApplication implements StandbySink.Page {
     }
     CopyPoint end = merge.getEnd();
     if (end == null) {
-      progress.clearCopyPoint();
+      progress.clearCopyPoint().clearMaxEventTimeMillis();
     } else {
       progress.setCopyPoint(end);
     }

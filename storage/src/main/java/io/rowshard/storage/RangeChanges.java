@@ -203,8 +203,10 @@ final class RangeChanges implements ChangeSource {
   @Override
   public CompletableFuture<StatePage> readState(
       ChangeSpan span, SourceProgress.CopyPoint start, int byteLimit) {
+    long maxEventTimeMillis = state.findMaxEventTimeMillis();
     return StateScan.readPage(
-        state, span.getStartKey(), span.getEndKey(), start, byteLimit, /* isKeysOnly= */ false);
+            state, span.getStartKey(), span.getEndKey(), start, byteLimit, /* isKeysOnly= */ false)
+        .thenApply(page -> page.toBuilder().setMaxEventTimeMillis(maxEventTimeMillis).build());
   }
 
   /**

@@ -172,6 +172,13 @@ final class RangeState {
         .reduce(newestFlushedMillis, Math::max);
   }
 
+  /** Bounds the event times of all keys, except unflushed ones that are near their write times. */
+  long findMaxEventTimeMillis() {
+    return Math.max(
+        getMemtables().stream().mapToLong(Memtable::getFutureEventTimeMillis).max().orElse(0),
+        runs.stream().mapToLong(run -> run.getSummary().getMaxEventTimeMillis()).max().orElse(0));
+  }
+
   private long findNewestRunMillis() {
     return runs.stream().mapToLong(run -> run.getSummary().getNewestMillis()).max().orElse(0);
   }

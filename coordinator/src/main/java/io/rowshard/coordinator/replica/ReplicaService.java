@@ -46,6 +46,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -100,16 +101,13 @@ public final class ReplicaService {
     return stoppedServers;
   }
 
-  /**
-   * Gives {@code ranges} of a former standby a loss, because their copy may be incomplete. Returns
-   * what this must wait for, or null.
-   */
-  public @Nullable String recordIncompleteCopy(Table table, List<Range> ranges) {
+  /** See {@link LossRecorder#recordIncompleteCopy}. Returns what this must wait for, or null. */
+  public @Nullable String recordIncompleteCopy(Table table, Map<Range, Long> eventTimesMillis) {
     ClusterTime time = clusterTime.get();
     if (time.getInitialMillis() == 0) {
       return UNKNOWN_TIME;
     }
-    recorder.recordIncompleteCopy(table, ranges, time);
+    recorder.recordIncompleteCopy(table, eventTimesMillis, time);
     return null;
   }
 

@@ -24,7 +24,7 @@ import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import java.io.IOException;
-import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -351,10 +351,20 @@ final class ReplicationLink {
   /** Ends the replication in this cluster and returns null, or returns what that waits for. */
   @Nullable String deleteReplication() {
     if (ReplicationRoles.isStandby(table.getInfo())) {
-      if (progress.awaitsOpenRange()) {
-        return "a range of the standby has not reported its progress yet";
+      if (metadata.getClusterVersion().isEnabled(Feature.STANDBY_DELETION)) {
+        TableInfo.Builder info = table.getInfo().toBuilder();
+        info.getReplicationBuilder().setRole(Role.PROMOTING).clearSwitchToken().setDeleting(true);
+        putInfo(info.build());
+        if (!isProgressFinal) {
+          return "a server of the standby may still apply changes";
+        }
       }
-      List<Range> ranges = progress.listIncompleteRanges();
+      int unknownCount = progress.summarize().unknownCount();
+      if (unknownCount > 0) {
+        return "%d ranges of the standby have not reported whether they are complete; 'rowshard status' shows why a range is not open"
+            .formatted(unknownCount);
+      }
+      Map<Range, Long> ranges = progress.listCopiedRanges();
       String waitReason =
           ranges.isEmpty() ? null : context.replicas().recordIncompleteCopy(table, ranges);
       if (waitReason != null) {
@@ -441,6 +451,8 @@ final class ReplicationLink {
       if (isProgressFinal) {
         restartProgress();
       }
+    } else if (getReplication().getDeleting()) {
+      deleteReplication();
     } else if (summary.copyingCount() > 0) {
       abortPromotion(describeCopy(summary));
     } else if (summary.isComplete()) {
@@ -489,6 +501,9 @@ final class ReplicationLink {
 
   /** Starts a promotion unless one runs. Returns what it must wait for first, or null. */
   @Nullable String startPromotion(boolean isForced) throws RpcException {
+    TableCommands.requireValid(
+        !getReplication().getDeleting(),
+        "the replication is being deleted, and the table takes writes once all its ranges are open");
     if (role == Role.PROMOTING || (role == Role.SWITCHING && !isForced)) {
       return null;
     }

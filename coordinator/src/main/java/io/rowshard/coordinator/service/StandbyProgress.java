@@ -113,19 +113,16 @@ final class StandbyProgress {
         : null;
   }
 
-  boolean awaitsOpenRange() {
-    return table.ranges.stream().anyMatch(range -> range.isOpen() && findProgress(range) == null);
-  }
-
-  /** Returns the ranges that are being copied, or have not answered. */
-  List<Range> listIncompleteRanges() {
-    return table.ranges.stream()
-        .filter(
-            range -> {
-              RangeProgress progress = findProgress(range);
-              return progress == null || progress.getCopying();
-            })
-        .toList();
+  /** Returns each range that is being copied, with the highest event time that its copy knows. */
+  Map<Range, Long> listCopiedRanges() {
+    Map<Range, Long> eventTimesMillis = new LinkedHashMap<>();
+    for (Range range : table.ranges) {
+      RangeProgress progress = findProgress(range);
+      if (progress != null && progress.getCopying()) {
+        eventTimesMillis.put(range, progress.getMaxEventTimeMillis());
+      }
+    }
+    return eventTimesMillis;
   }
 
   Summary summarize() {

@@ -27,6 +27,8 @@ public final class LossBounds {
         .setLossNumber(Math.max(first.getLossNumber(), second.getLossNumber()))
         .setPosition(Math.max(first.getPosition(), second.getPosition()))
         .setAcceptanceMillis(Math.max(first.getAcceptanceMillis(), second.getAcceptanceMillis()))
+        .setStandbyEventTimeMillis(
+            Math.max(first.getStandbyEventTimeMillis(), second.getStandbyEventTimeMillis()))
         .build();
   }
 

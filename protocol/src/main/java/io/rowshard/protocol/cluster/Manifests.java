@@ -37,6 +37,7 @@ public final class Manifests {
   private static final int ROW_LEAD_INDEX = 7;
   private static final int KEY_LEAD_INDEX = 8;
   private static final int HASHED_KEY_BYTES_INDEX = 9;
+  private static final int EVENT_LAG_INDEX = 10;
 
   private Manifests() {}
 
@@ -65,7 +66,12 @@ public final class Manifests {
 
   /** Returns an upper bound on the event times of the idempotency keys in {@code run}. */
   public static long computeMaxEventTimeMillis(RunInfo run) {
-    return run.getNewestTimestampMillis() + getLeadMillis(run, KEY_LEAD_INDEX);
+    LongList fields = getSummaryFields(run);
+    boolean hasLag =
+        fields.size() > EVENT_LAG_INDEX && fields.getLong(0) >= FIRST_VERSION_WITH_LEADS;
+    return hasLag
+        ? fields.getLong(NEWEST_KEY_INDEX) - fields.getLong(EVENT_LAG_INDEX)
+        : run.getNewestTimestampMillis() + getLeadMillis(run, KEY_LEAD_INDEX);
   }
 
   private static long getLeadMillis(RunInfo run, int fieldIndex) {

@@ -71,6 +71,8 @@ public final class RangeProgresses {
           .setPosition(Math.min(lowest.getPosition(), progress.getPosition()))
           .setWatermarkMillis(Math.min(lowest.getWatermarkMillis(), progress.getWatermarkMillis()))
           .setTermId(progress.getTermId() == lowest.getTermId() ? progress.getTermId() : 0)
+          .setMaxEventTimeMillis(
+              Math.max(lowest.getMaxEventTimeMillis(), progress.getMaxEventTimeMillis()))
           .setCopying(lowest.getCopying() || progress.hasCopyPoint());
     }
     return lowest;

@@ -31,6 +31,7 @@ public final class SourceSpans {
         .setCopyPoint(CopyPoints.FIRST_ROW)
         .setRestarts(true)
         .setLacksRows(true)
+        .setMaxEventTimeMillis(progress.getMaxEventTimeMillis())
         .build();
   }
 

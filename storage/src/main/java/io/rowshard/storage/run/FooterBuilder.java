@@ -1,10 +1,13 @@
 package io.rowshard.storage.run;
 
+import io.rowshard.protocol.cluster.LossBounds;
 import io.rowshard.protocol.proto.NamespaceStatistics;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunSample;
 import io.rowshard.protocol.proto.SampledRow;
+import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryCursor;
+import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
@@ -42,10 +45,12 @@ final class FooterBuilder {
   private long entryKeyHash;
   private boolean hidesOlder;
   private boolean hasCells;
+  private boolean hasPlainFingerprint;
   private long entryBytes;
 
   private long maxRowCellMillis;
   private long maxKeyCellMillis;
+  private long maxEventTimeMillis;
   private boolean hasOnlyGuardedCells = true;
 
   FooterBuilder(int minGapRatio, boolean hasRowSample) {
@@ -60,6 +65,8 @@ final class FooterBuilder {
     hidesOlder = Version.hasFlag(firstFragment, Version.HIDES_OLDER);
     hasOnlyGuardedCells &= !(isRow && hidesOlder);
     hasCells = false;
+    hasPlainFingerprint =
+        Version.hasFlag(firstFragment, Version.HAS_FINGERPRINT) && !EntryKey.isHashed(key);
     entryBytes = 0;
     (isRow ? rowIntervals : keyIntervals).addKey(key);
     statistics = isRow ? rows : idempotencyKeys;
@@ -100,6 +107,8 @@ final class FooterBuilder {
             cell.hasFlag(Version.CELL_GUARDED) && !cell.hasFlag(Version.CELL_TOMBSTONE);
         int cellBytes = cell.getValue().getEndOffset() - cellOffset;
         garbage.addCell(entryKeyHash, cell, Math.round(sizeFactor * cellBytes));
+      } else {
+        maxEventTimeMillis = Math.max(maxEventTimeMillis, readEventTimeMillis());
       }
       if (sampledRow != null) {
         if (sampledRow.getCellCount() == 0) {
@@ -113,6 +122,16 @@ final class FooterBuilder {
       }
     }
     cell.clear();
+  }
+
+  /**
+   * If the cell of an idempotency key does not reveal its event time, its timestamp bounds that.
+   */
+  private long readEventTimeMillis() {
+    Slice name = cell.getName();
+    return hasPlainFingerprint && name.getLength() == 2 * Long.BYTES
+        ? Bytes.getLong(name.getArray(), name.getOffset() + Long.BYTES)
+        : cell.getTimestampMillis();
   }
 
   void endEntry() {
@@ -157,6 +176,12 @@ final class FooterBuilder {
         namespace == Namespace.ROW
             ? maxRowCellMillis - rows.getNewestTimestampMillis()
             : maxKeyCellMillis - idempotencyKeys.getNewestTimestampMillis());
+  }
+
+  /** Returns by how much all event times precede the newest key's write time, or 0 if by little. */
+  long getEventLagMillis() {
+    long lagMillis = idempotencyKeys.getNewestTimestampMillis() - maxEventTimeMillis;
+    return lagMillis > LossBounds.MAX_UNRECORDED_LEAD_MILLIS ? lagMillis : 0;
   }
 
   /** Bounds the timestamps of the rows' cells, if their write times would overstate them. */

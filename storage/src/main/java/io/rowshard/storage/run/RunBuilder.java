@@ -88,6 +88,7 @@ public final class RunBuilder {
   private OptionalLong hashedKeysOffset = OptionalLong.empty();
   private RunFooter footer = RunFooter.getDefaultInstance();
   private int footerBytes;
+  private long eventLagMillis;
 
   /** {@code hasRowSample} is for a range with a run that lacks {@link Run#hasGarbageSample}. */
   public RunBuilder(
@@ -303,6 +304,7 @@ public final class RunBuilder {
     if (features.isEnabled(Feature.BACKFILL_BOUNDS)) {
       footerBuilder.addBackfillBounds(finished);
     }
+    eventLagMillis = features.isEnabled(Feature.LOSS_TIMES) ? footerBuilder.getEventLagMillis() : 0;
     byte[] directory = SectionIndex.encode(firstKey, directoryEntries);
     context.cache().putIndex(runId, fileBytes, SectionIndex.parse(directory));
     writeSection(Slice.of(directory));
@@ -346,6 +348,7 @@ public final class RunBuilder {
             footerBuilder.getLeadMillis(Namespace.ROW),
             footerBuilder.getLeadMillis(Namespace.IDEMPOTENCY_KEY),
             computeHashedKeyBytes(),
+            eventLagMillis,
             null);
     return new Run(
         context,

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param rowLeadMillis by how much a cell's timestamp exceeds {@code newestRowMillis}, or 0
  * @param idempotencyKeyLeadMillis likewise, for the event time of an idempotency key
  * @param hashedKeyBytes the file bytes of hashed keys, or 0 if there is none
+ * @param eventLagMillis by how much all event times precede {@code newestIdempotencyKeyMillis}, or
+ *     0
  * @param derivedFooter stands in for the footer that format versions 1 and 2 lack
  */
 public record RunSummary(
@@ -35,6 +37,7 @@ public record RunSummary(
     long rowLeadMillis,
     long idempotencyKeyLeadMillis,
     long hashedKeyBytes,
+    long eventLagMillis,
     @Nullable RunFooter derivedFooter) {
   /** Below every write time, because a range's clock starts at 1. */
   public static final long NO_TIMESTAMP = 0;
@@ -77,6 +80,11 @@ public record RunSummary(
         : newestIdempotencyKeyMillis + idempotencyKeyLeadMillis;
   }
 
+  /** Returns an upper bound on the event times of the idempotency keys, or 0 if there is none. */
+  public long getMaxEventTimeMillis() {
+    return getMaxCellMillis(Namespace.IDEMPOTENCY_KEY) - eventLagMillis;
+  }
+
   ByteString encode() throws IOException {
     ByteString.Output bytes = ByteString.newOutput();
     CodedOutputStream output = CodedOutputStream.newInstance(bytes, 128);
@@ -92,12 +100,18 @@ public record RunSummary(
         }) {
       output.writeUInt64NoTag(field);
     }
-    if (rowLeadMillis > 0 || idempotencyKeyLeadMillis > 0 || hasHashedKeys()) {
+    if (rowLeadMillis > 0
+        || idempotencyKeyLeadMillis > 0
+        || hasHashedKeys()
+        || eventLagMillis > 0) {
       output.writeUInt64NoTag(rowLeadMillis);
       output.writeUInt64NoTag(idempotencyKeyLeadMillis);
     }
-    if (hasHashedKeys()) {
+    if (hasHashedKeys() || eventLagMillis > 0) {
       output.writeUInt64NoTag(hashedKeyBytes);
+    }
+    if (eventLagMillis > 0) {
+      output.writeUInt64NoTag(eventLagMillis);
     }
     output.flush();
     return bytes.toByteString();
@@ -124,6 +138,7 @@ public record RunSummary(
         input.readUInt64(),
         input.readUInt64(),
         input.readUInt64(),
+        input.isAtEnd() ? 0 : input.readUInt64(),
         input.isAtEnd() ? 0 : input.readUInt64(),
         input.isAtEnd() ? 0 : input.readUInt64(),
         input.isAtEnd() ? 0 : input.readUInt64(),
@@ -160,6 +175,7 @@ public record RunSummary(
         newestKeyMillis,
         input.readUInt64(),
         input.readUInt64(),
+        0,
         0,
         0,
         0,

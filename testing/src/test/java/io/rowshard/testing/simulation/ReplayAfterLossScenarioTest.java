@@ -5,7 +5,6 @@ import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.primitives.Bytes;
 import io.rowshard.client.Delete;
@@ -29,10 +28,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * After each loss, promotion, restore and finalization, a replay of all input counts no event
@@ -69,7 +67,8 @@ final class ReplayAfterLossScenarioTest {
   }
 
   private void startSites(ClusterVersion version) {
-    sites = new StandbyScenario(new Scenario(seed, version)) {};
+    sites =
+        new StandbyScenario(new Scenario(seed, version), /* memoryBytes= */ 8 << 20, version) {};
     primary = sites.primary;
   }
 
@@ -136,7 +135,6 @@ final class ReplayAfterLossScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void lossOfKeysAfterFastClocksRefusesNoCurrentEvent() {
     startSites(ClusterVersion.LATEST);
     ClientCore client = writeUnderFastClocks(Duration.ofMinutes(2));
@@ -144,14 +142,28 @@ final class ReplayAfterLossScenarioTest {
     sites.loseNewestRun(primary.cluster, client.getAdmin(), KEY);
     runFor(Duration.ofSeconds(5));
 
-    CompletableFuture<WriteResult> write =
-        client.write(new Event("new", getTimeMillis(), 0, 0).createIncrement(TABLE));
-    sites.simulation.runUntil(write::isDone);
+    await(client.write(new Event("new", getTimeMillis(), 0, 0).createIncrement(TABLE)));
+  }
 
-    if (write.isCompletedExceptionally()) {
-      assertThat(primary.awaitFailure(write).getCode()).isEqualTo(ErrorCode.KEY_EXPIRED);
-    }
-    assertSoftly(softly -> softly.assertThat(write).isCompleted());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossOfKeysAfterFastClocksRefusesTheirEventTimes(boolean hasEventTime) {
+    startSites(ClusterVersion.LATEST);
+    Duration offset = Duration.ofMinutes(2);
+    long fastMillis = getTimeMillis() + offset.toMillis();
+    ClientCore client = writeUnderFastClocks(offset);
+    await(client.write(new Event("current", getTimeMillis(), 0, 0).createIncrement(TABLE)));
+    await(
+        client.write(
+            new Event("lost", hasEventTime ? fastMillis : 0, 0, 0).createIncrement(TABLE)));
+    sites.loseNewestRun(primary.cluster, client.getAdmin(), KEY);
+    await(client.get(TABLE, KEY)); // The client learns of the new epoch.
+
+    CompletableFuture<WriteResult> replay =
+        client.write(new Event("lost", fastMillis, 0, 0).createIncrement(TABLE));
+
+    assertThat(getTimeMillis()).isLessThan(fastMillis);
+    assertThat(primary.awaitFailure(replay).getCode()).isEqualTo(ErrorCode.KEY_EXPIRED);
   }
 
   /** Leaves the range's write time ahead of the corrected clocks, and returns a new client. */
@@ -214,8 +226,10 @@ final class ReplayAfterLossScenarioTest {
     checkReplay(sites.client, TABLE);
   }
 
-  @Test
-  void forcedDeletionOfAStandbyThatLacksKeys() {
+  /** Without a delay, the coordinator may not know of the copy yet. */
+  @ParameterizedTest
+  @CsvSource({"PT0S, PT2S", "PT0S, PT0S", "PT10M, PT2S"})
+  void forcedDeletionOfAStandbyThatLacksKeys(Duration eventLead, Duration deletionDelay) {
     startSites(ClusterVersion.LATEST);
     sites.createStandby();
     saveEvents(5, Duration.ZERO);
@@ -223,7 +237,7 @@ final class ReplayAfterLossScenarioTest {
     await(sites.admin.flushTable(TABLE));
     await(primary.getAdmin().enableChangeStream(TABLE, Duration.ofSeconds(5)));
     sites.partitionSites();
-    saveEvents(5, Duration.ZERO);
+    saveEvents(5, eventLead);
     for (int index = 0; index < 40; index++) {
       byte[] value = new OpenBugSteps(primary).createRandomBytes(50_000);
       primary.save(new Put(TABLE, toBytes("z" + index)).add("value", value));
@@ -236,8 +250,10 @@ final class ReplayAfterLossScenarioTest {
         () ->
             sites.cluster.getServers().stream().anyMatch(server -> hasFileWith(server, lastName)));
     sites.partitionSites();
-    runFor(Duration.ofSeconds(2));
-    assertThat(sites.getStatus().copyingRangeCount()).isPositive();
+    if (!deletionDelay.isZero()) {
+      runFor(deletionDelay);
+      assertThat(sites.getStatus().copyingRangeCount()).isPositive();
+    }
 
     await(sites.admin.getReplications().deleteReplication(TABLE, /* force= */ true));
 
@@ -247,10 +263,10 @@ final class ReplayAfterLossScenarioTest {
         .satisfies(report -> assertThat(report.getWindow().getStartMillis()).isZero());
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void forcedDeletionAfterAStandbyHasLostAFutureEvent() {
-    startSites(ClusterVersion.LATEST);
+  @ParameterizedTest
+  @EnumSource(names = {"V2", "V3"})
+  void forcedDeletionAfterAStandbyHasLostAFutureEvent(ClusterVersion version) {
+    startSites(version);
     sites.createStandby();
     saveEvents(1, OFFSET);
     sites.awaitWatermark();
@@ -278,14 +294,13 @@ final class ReplayAfterLossScenarioTest {
 
     long count =
         await(sites.client.write(new Increment(TABLE, KEY).add("count", 0))).getLong("count");
-    assertThat(count).isBetween(2L, 3L);
-    assertSoftly(softly -> softly.assertThat(count).isEqualTo(2));
+    assertThat(count).isEqualTo(2);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void forcedDeletionGivesNoLossToACompleteRangeThatIsClosed() {
-    startSites(ClusterVersion.LATEST);
+  @ParameterizedTest
+  @EnumSource(names = {"V2", "V3"})
+  void forcedDeletionGivesNoLossToACompleteRangeThatIsClosed(ClusterVersion version) {
+    startSites(version);
     sites.createStandby();
     saveEvents(1, Duration.ZERO);
     sites.awaitWatermark();
@@ -307,8 +322,27 @@ final class ReplayAfterLossScenarioTest {
     await(deletion);
 
     checkReplay(sites.client, TABLE);
-    List<LossReport> reports = await(sites.admin.listAcceptedLosses());
-    assertSoftly(softly -> softly.assertThat(reports).isEmpty());
+    assertThat(await(sites.admin.listAcceptedLosses())).isEmpty();
+  }
+
+  @Test
+  void interruptedDeletionEndsWithoutFencingThePrimary() {
+    startSites(ClusterVersion.LATEST);
+    sites.createStandby();
+    sites.awaitWatermark();
+    sites.cluster.getServers().stream().skip(1).forEach(Node::kill);
+    CompletableFuture<?> deletion =
+        sites.admin.getReplications().deleteReplication(TABLE, /* force= */ true);
+    sites.simulation.runUntil(deletion::isDone);
+    assertThat(deletion).isCompletedExceptionally();
+
+    sites.cluster.getNodes().forEach(Node::kill);
+    sites.cluster.getNodes().forEach(Node::start);
+    runFor(Duration.ofSeconds(30));
+
+    await(sites.client.write(Scenario.createPut("former standby")));
+    primary.save(Scenario.createPut("primary"));
+    assertThat(await(sites.admin.listAcceptedLosses())).isEmpty();
   }
 
   @Test
