@@ -6,7 +6,6 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.TextFormat;
 import io.netty.buffer.ByteBufUtil;
 import io.rowshard.protocol.Feature;
-import io.rowshard.protocol.FeatureGate;
 import io.rowshard.protocol.client.CompoundResult;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.MutationView;
@@ -27,31 +26,55 @@ import org.jspecify.annotations.Nullable;
  * starts at the cell's timestamp. It needs no other state, so a copy gives the same answers.
  * Reusable.
  *
+ * <p>At cluster version 1, that cell has no event time. An empty second cell, which earlier releases
+ * ignore, has the name with it.
+ *
  * <p>Under a hashed key, the fingerprint and the event time are each hashed together with the
  * original key, and the value is only whether a compound's condition held.
  */
 final class IdempotencyRecord {
   private static final int FINGERPRINT_BYTES = Long.BYTES;
 
+  /** The most bytes of a version with two cells, without its result. */
+  private static final int MAX_OVERHEAD_BYTES =
+      Version.HEADER_BYTES + 2 * (Version.CELL_HEADER_BYTES + 2 * Long.BYTES + FINGERPRINT_BYTES);
+
   private final ByteBuilder bytes = new ByteBuilder();
   private final Slice name = new Slice();
   private final VersionCursor cell = new VersionCursor();
 
-  /** Starts the entry for {@code mutation} in {@code record}, and appends its cell. */
+  /** Starts the entry for {@code mutation} in {@code record}, and appends its cells. */
   void beginEntry(
       RedoRecord record,
       MutationView mutation,
       byte[] result,
       long nowMillis,
-      FeatureGate features) {
+      EngineContext engine) {
     int flags = Version.HIDES_OLDER | Version.HAS_FINGERPRINT;
     record.beginEntry(Namespace.IDEMPOTENCY_KEY, mutation, flags, nowMillis);
     long eventTimeMillis = mutation.getEventTimeMillis();
     int cellFlags = eventTimeMillis > nowMillis ? Version.CELL_TIMESTAMP : 0;
-    Slice cellName = computeName(mutation, features.isEnabled(Feature.STORED_EVENT_TIMES));
+    boolean hasOneCell = engine.features().isEnabled(Feature.STORED_EVENT_TIMES);
+    Slice cellName = computeName(mutation, /* includesEventTime= */ hasOneCell);
     record
         .beginCell(cellFlags, eventTimeMillis, cellName, result.length)
         .append(result, 0, result.length);
+    // A purge hashes only the last fragment of a large entry.
+    if (!hasOneCell
+        && eventTimeMillis != MutationView.NO_TIMESTAMP
+        && MAX_OVERHEAD_BYTES + result.length < engine.config().getLargeEntryBytes()) {
+      record.beginCell(
+          cellFlags, eventTimeMillis, computeName(mutation, /* includesEventTime= */ true), 0);
+    }
+  }
+
+  /** Returns the name of the last cell, which has the event time if any has. */
+  private static Slice readLastName(Slice version) {
+    Slice lastName = new Slice();
+    for (VersionCursor each = new VersionCursor().wrap(version); each.next(); ) {
+      lastName.wrap(each.getName());
+    }
+    return lastName;
   }
 
   /** Returns the result of {@code mutation}, whose key already has {@code storedVersion}. */
@@ -61,7 +84,7 @@ final class IdempotencyRecord {
     }
     Result conflict =
         findConflict(
-            mutation, cell.getName(), computeName(mutation, /* includesEventTime= */ true));
+            mutation, readLastName(storedVersion), computeName(mutation, /* includesEventTime= */ true));
     return conflict != null ? conflict : new Result.Applied(cell.getValue().toByteArray(), true);
   }
 
@@ -106,13 +129,20 @@ final class IdempotencyRecord {
             : Slice.of(new byte[FINGERPRINT_BYTES]);
     ByteBuilder hashedVersion = new ByteBuilder();
     Version.appendHeader(hashedVersion, flags, Version.getTimestampMillis(version));
-    return hashedVersion
+    appendCellPrefix(hashedVersion, cell, hashedName, 1).appendByte(isApplied ? 1 : 0);
+    if (Version.hasFlag(version, Version.HAS_FINGERPRINT) && cell.next()) {
+      appendCellPrefix(hashedVersion, cell, hashName(key, cell.getName()), 0);
+    }
+    return hashedVersion.toByteArray();
+  }
+
+  private static ByteBuilder appendCellPrefix(
+      ByteBuilder target, VersionCursor source, Slice hashedName, int valueLength) {
+    return target
         .appendShort(Version.CELL_TIMESTAMP | hashedName.getLength())
-        .appendInt(1)
-        .appendLong(cell.getTimestampMillis())
-        .append(hashedName)
-        .appendByte(isApplied ? 1 : 0)
-        .toByteArray();
+        .appendInt(valueLength)
+        .appendLong(source.getTimestampMillis())
+        .append(hashedName);
   }
 
   /**
@@ -141,7 +171,7 @@ final class IdempotencyRecord {
         Version.hasFlag(hashedVersion, Version.HAS_FINGERPRINT)
             ? findConflict(
                 mutation,
-                cell.getName(),
+                readLastName(hashedVersion),
                 hashName(key, computeName(mutation, /* includesEventTime= */ true)))
             : null;
     if (conflict != null) {

@@ -4,13 +4,14 @@ import static io.rowshard.storage.TestMutation.deleteRow;
 import static io.rowshard.storage.TestMutation.increment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.MutationView;
 import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.storage.RangeStore.PurgeState;
 import io.rowshard.storage.RangeStore.Result;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An idempotency key conflicts if both of its uses have an event time, and those differ. */
@@ -19,8 +20,10 @@ class StoredEventTimeTest {
 
   private final StoreFixture fixture = RunFormatTest.createFixture();
 
-  @Test
-  void eventTimeSurvivesAFlushAndAPurge() {
+  @ParameterizedTest
+  @EnumSource
+  void eventTimeSurvivesAFlushAndAPurge(ClusterVersion version) {
+    fixture.clusterVersion = version;
     useKeys();
     assertEventTimesAreCompared();
     fixture.flush();

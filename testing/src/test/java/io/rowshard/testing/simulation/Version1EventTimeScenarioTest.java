@@ -7,14 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.protocol.ClusterVersion;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Event times in a cluster of release 0.2.0 that is not finalized. */
 final class Version1EventTimeScenarioTest {
   @Test
-  @ExpectedToFail(
-      value = "Cluster version 1 stores no event time with a key",
-      withExceptions = AssertionError.class)
   void keyWithAnotherEventTimeIsAConflict() {
     Scenario scenario = new Scenario(1, ClusterVersion.V1);
     long nowMillis = scenario.observerProcess.getWallClockMillis();
