@@ -43,15 +43,17 @@ final class CompoundEvaluation {
    * @param value is complete if a step or the condition needs it. After an append, it ends with the
    *     bytes that follow {@code baseLength}.
    * @param baseLength the leading bytes that the active memtable holds, and the record thus omits
+   * @param storedLength the leading bytes that the column had before the mutation
    */
   @SuppressWarnings("ArrayRecordComponent") // The value is never modified or compared.
-  private record Cell(long timestampMillis, int valueLength, byte[] value, int baseLength) {
+  private record Cell(
+      long timestampMillis, int valueLength, byte[] value, int baseLength, int storedLength) {
     int getLoggedLength() {
       return valueLength - baseLength;
     }
   }
 
-  private static final Cell EMPTY_CELL = new Cell(0, 0, Bytes.EMPTY, 0);
+  private static final Cell EMPTY_CELL = new Cell(0, 0, Bytes.EMPTY, 0, 0);
 
   /** The work of testing one cell of a column range, in terms of copied bytes. */
   private static final int VISIT_BYTES = 64;
@@ -183,7 +185,12 @@ final class CompoundEvaluation {
       if (column != null && column.exists) {
         int baseLength = column.isInActiveMemtable ? column.valueLength : 0;
         cells[index] =
-            new Cell(column.timestampMillis, column.valueLength, column.value, baseLength);
+            new Cell(
+                column.timestampMillis,
+                column.valueLength,
+                column.value,
+                baseLength,
+                column.valueLength);
         liveIndexes.set(index);
         neededBytes += column.need == Need.COUNTER ? 0 : column.valueLength;
       } else if (column != null && compound.usesDeleteMarkers()) {
@@ -278,7 +285,9 @@ final class CompoundEvaluation {
     int valueLength = old.valueLength + step.operand().length;
     workBytes += valueLength;
     byte[] value = concat(old.value, step.operand());
-    setCell(index, new Cell(chooseUpdateMillis(cell), valueLength, value, old.baseLength));
+    setCell(
+        index,
+        new Cell(chooseUpdateMillis(cell), valueLength, value, old.baseLength, old.storedLength));
     if (compound.returnsCells()) {
       results[index] = cells[index];
     }
@@ -316,7 +325,7 @@ final class CompoundEvaluation {
   }
 
   private void setCell(int index, long timestampMillis, byte[] value) {
-    setCell(index, new Cell(timestampMillis, value.length, value, 0));
+    setCell(index, new Cell(timestampMillis, value.length, value, 0, 0));
   }
 
   private void setCell(int index, Cell cell) {
@@ -378,6 +387,9 @@ final class CompoundEvaluation {
         record
             .beginCell(cellFlags, cell.timestampMillis, columns.getName(index), loggedLength)
             .append(cell.value, cell.value.length - loggedLength, loggedLength);
+        if (cell.storedLength > cell.baseLength) {
+          record.markCopiedBase(/* rowIndex= */ 0, columns.getName(index), cell.storedLength);
+        }
       }
     }
     record.endEntry();

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * starts at the cell's timestamp. It needs no other state, so a copy gives the same answers.
  * Reusable.
  *
- * <p>At cluster version 1, that cell has no event time. An empty second cell, which earlier releases
- * ignore, has the name with it.
+ * <p>At cluster version 1, that cell has no event time. An empty second cell, which earlier
+ * releases ignore, has the name with it.
  *
  * <p>Under a hashed key, the fingerprint and the event time are each hashed together with the
  * original key, and the value is only whether a compound's condition held.
@@ -84,7 +84,9 @@ final class IdempotencyRecord {
     }
     Result conflict =
         findConflict(
-            mutation, readLastName(storedVersion), computeName(mutation, /* includesEventTime= */ true));
+            mutation,
+            readLastName(storedVersion),
+            computeName(mutation, /* includesEventTime= */ true));
     return conflict != null ? conflict : new Result.Applied(cell.getValue().toByteArray(), true);
   }
 

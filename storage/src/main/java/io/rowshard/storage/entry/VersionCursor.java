@@ -74,6 +74,15 @@ public final class VersionCursor {
         .append(value);
   }
 
+  /** Appends this cell, as a {@link Version#CELL_SUFFIX} unless {@code baseLength} is 0. */
+  public void appendWithoutBase(ByteBuilder target, int baseLength) {
+    int cellFlags =
+        (flagsAndNameLength & ~Version.NAME_LENGTH_MASK)
+            | (baseLength == 0 ? 0 : Version.CELL_SUFFIX);
+    appendPrefix(target, cellFlags, valueLength - baseLength)
+        .append(array, value.getOffset() + baseLength, valueLength - baseLength);
+  }
+
   /**
    * Appends this cell. A value without its own timestamp gets both defaults, and a delete marker
    * the first. A tombstone keeps the write time, and so outlives all that it hides.

@@ -146,17 +146,27 @@ public final class Memtable {
     return journal;
   }
 
-  /** Like {@link #add}, and records {@code version} as the change at {@code position}. */
-  public void addChange(long position, Slice key, Slice version, Workspace workspace) {
-    long versionAddress = arena.getLength() + RECORD_HEADER_BYTES;
+  /**
+   * Like {@link #add}, and records {@code change} at {@code position}.
+   *
+   * @param change is {@code version} unless it is shorter, and then has suffixes for some values
+   */
+  public void addChange(
+      long position, Slice key, Slice version, Slice change, Workspace workspace) {
+    long changeAddress = arena.getLength();
+    if (change.getLength() < version.getLength()) {
+      arena.append(change);
+    } else {
+      changeAddress += RECORD_HEADER_BYTES;
+    }
     int id = add(key, version, workspace);
     if (journal == null) {
       journal = new ChangeJournal(arena, keys);
     }
     if (EntryKey.Namespace.of(key) == EntryKey.Namespace.ROW) {
-      journal.addChange(position, id, versionAddress, version.getLength());
+      journal.addChange(position, id, changeAddress, change.getLength());
     } else {
-      journal.addKeyEntry(position, id, versionAddress, version.getLength());
+      journal.addKeyEntry(position, id, changeAddress, change.getLength());
     }
   }
 

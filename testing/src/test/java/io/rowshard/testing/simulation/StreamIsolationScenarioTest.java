@@ -11,6 +11,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import io.rowshard.client.Append;
 import io.rowshard.client.Put;
 import io.rowshard.client.ReadOptions;
+import io.rowshard.client.RowMutations;
 import io.rowshard.client.StartPosition;
 import io.rowshard.client.internal.ClientCore;
 import io.rowshard.client.internal.stream.AsyncStreams;
@@ -22,6 +23,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -177,23 +180,22 @@ final class StreamIsolationScenarioTest {
         List.of(scenario.client.write(Scenario.createPut("later"))), "the cluster is full");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "An append to a flushed cell records the whole value",
-      withExceptions = MultipleFailuresError.class)
-  void smallAppendsRetainAboutTheirOwnSize() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void smallAppendsRetainAboutTheirOwnSize(boolean isCompound) {
     startStream(new Scenario(1), createKeys(1));
     scenario.save(new Put(TABLE, Scenario.KEY).add("list", steps.createRandomBytes(200_000)));
     scenario.flushTable();
 
     for (int index = 0; index < 20; index++) {
-      scenario.save(new Append(TABLE, Scenario.KEY).add("list", new byte[100]));
+      Append append = new Append(TABLE, Scenario.KEY).add("list", new byte[100]);
+      scenario.save(isCompound ? new RowMutations(TABLE, Scenario.KEY).add(append) : append);
       scenario.flushTable();
     }
 
     assertThat(scenario.readRow().getValue("list")).hasSize(202_000);
     long retainedBytes = listChangeFiles().stream().mapToLong(FileInfo::getLength).sum();
-    assertSoftly(softly -> softly.assertThat(retainedBytes).isLessThan(2 * 202_000));
+    assertThat(retainedBytes).isLessThan(2 * 202_000);
   }
 
   /** Replaces the scenario's table by one with a stream, and a range for each of {@code keys}. */
