@@ -30,7 +30,7 @@ final class CompactionScheduler {
     LARGE_MERGE,
     /**
      * The move of an intact run that is misplaced, cold but not coded, or to be trimmed. It waits
-     * for all repairs.
+     * for all repairs, and for the end of a catch-up.
      */
     RELOCATION,
     /** The only jobs of a full cluster. They share the disks' reserve, so one runs at a time. */
@@ -63,6 +63,7 @@ final class CompactionScheduler {
   private final Multiset<Queue> runningJobs = EnumMultiset.create(Queue.class);
   private EventLoop.@Nullable Timer timer;
   private int runBudget = Integer.MAX_VALUE;
+  private boolean isCatchingUp;
 
   CompactionScheduler(StorageConfig config, EventLoop loop) {
     this.config = config;
@@ -109,6 +110,15 @@ final class CompactionScheduler {
     this.runBudget = runBudget;
   }
 
+  boolean isCatchingUp() {
+    return isCatchingUp;
+  }
+
+  /** See {@link StorageEngine#setCatchingUp}. The next maintenance finds the deferred jobs. */
+  void setCatchingUp(boolean isCatchingUp) {
+    this.isCatchingUp = isCatchingUp;
+  }
+
   private void scheduleMaintenance() {
     if (timer == null && !ranges.isEmpty()) {
       timer = loop.schedule(config.maintenanceIntervalNanos(), this::maintainRanges);
@@ -139,7 +149,7 @@ final class CompactionScheduler {
   private boolean hasCapacity(Queue queue) {
     return runningJobs.count(queue)
             < (queue == Queue.RECLAMATION ? 1 : config.compactionConcurrency())
-        && !(queue == Queue.RELOCATION && runningJobs.contains(Queue.REPAIR));
+        && !(queue == Queue.RELOCATION && (isCatchingUp || runningJobs.contains(Queue.REPAIR)));
   }
 
   private boolean startJob(Queue queue) {

@@ -97,6 +97,7 @@ final class RangeCompactor implements CompactionJobSource {
 
   private boolean isSettled() {
     return !hasWork()
+        && !defersOptionalWork()
         && failures.isEmpty()
         && (state.isInSnapshot
             || (estimator.isComplete() && state.getRuns().stream().allMatch(state::isMeasured)));
@@ -113,10 +114,17 @@ final class RangeCompactor implements CompactionJobSource {
       return;
     }
     measureInheritedRuns();
-    // One at a time, so that a failover does not read the footers of all its ranges at once.
-    estimator.loadEstimates(1);
-    findUncodedRun();
+    if (!defersOptionalWork()) {
+      // One at a time, so that a failover does not read the footers of all its ranges at once.
+      estimator.loadEstimates(1);
+      findUncodedRun();
+    }
     updateDueMerge();
+  }
+
+  /** Nothing is deferred once the range refuses writes for its merges, or a caller awaits them. */
+  private boolean defersOptionalWork() {
+    return scheduler.isCatchingUp() && getPressure() == 0 && idle == null;
   }
 
   /** Finds at most one, and none while a merge may be about to replace it. */
@@ -330,7 +338,7 @@ final class RangeCompactor implements CompactionJobSource {
               : repairs.streamRelocations(dueMerge != null);
       return runs.filter(run -> !isBusy(run)).limit(1).toList();
     }
-    if (dueMerge == null) {
+    if (dueMerge == null || (!dueMerge.isReclamation && defersOptionalWork())) {
       return List.of();
     }
     return queue == chooseQueue(dueMerge) ? dueMerge.inputs : List.of();

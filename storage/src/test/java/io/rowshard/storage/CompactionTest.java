@@ -488,6 +488,35 @@ class CompactionTest {
   }
 
   @Test
+  void catchUpDefersMergesButNoRepair() {
+    fixture.engine.setCatchingUp(true);
+    IntStream.range(0, 20).forEach(unused -> flushRandomRows());
+    RunInfo damaged = fixture.store.getRuns().get(0);
+    fixture.files.damagedFileIds.add(damaged.getFile().getFileId());
+
+    fixture.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.store.getRuns()).hasSize(20).doesNotContain(damaged);
+
+    fixture.engine.setCatchingUp(false);
+    fixture.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.store.getRuns()).hasSizeLessThan(10);
+  }
+
+  @Test
+  void catchUpDefersNoMergeThatWritesOrACallerWaitFor() {
+    fixture.engine.setCatchingUp(true);
+    for (int flushCount = 0; flushCount < 100; flushCount++) {
+      flushRandomRows();
+      fixture.simulation.runFor(Duration.ofSeconds(3));
+      assertThat(fixture.store.getCompactionPressure()).isLessThan(0.05);
+    }
+
+    fixture.compact();
+
+    assertThat(fixture.engine.getCompactionBacklogBytes()).isZero();
+  }
+
+  @Test
   void corruptRunNeitherStopsWritesNorBlocksOtherRepairs() {
     flushRandomRows();
     flushRandomRows();

@@ -1,5 +1,7 @@
 package io.rowshard.server.lifecycle;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.write.Flusher;
@@ -12,19 +14,16 @@ import java.util.Map;
  * repaired. The flushes start after {@code delayNanos}, which leaves the first seconds to the
  * recoveries and the clients' backlog, and spread over twice that time.
  *
- * <p>Clients buffer their writes during a recovery, and the server needs about as long again to
- * save them. The flushes that no limit requires pause for that time too, up to {@code delayNanos}.
+ * <p>A flush that falls due while the server is catching up gets a new random time in the rest of
+ * that period. The flushes are thus spread evenly over whatever remains after the catch-up.
  */
 final class ReplayFlusher {
+  private record Schedule(long dueNanos, long deadlineNanos) {}
+
   private final EventLoop loop;
   private final Flusher flusher;
   private final long delayNanos;
-  private final Map<Range, Long> dueNanosByRange = new LinkedHashMap<>();
-
-  /** {@link Long#MAX_VALUE} unless a range was replaying at the last poll. */
-  private long replayStartNanos = Long.MAX_VALUE;
-
-  private long pauseEndNanos;
+  private final Map<Range, Schedule> schedules = new LinkedHashMap<>();
 
   ReplayFlusher(EventLoop loop, Flusher flusher, long delayNanos) {
     this.loop = loop;
@@ -35,38 +34,37 @@ final class ReplayFlusher {
   /** Schedules a flush of a range that has just opened, if it has an unflushed replay. */
   void addOpenedRange(Range range) {
     if (range.getLogPosition().getUnflushedReplay() != null) {
-      long jitterNanos = loop.getRandom().nextLong(2 * delayNanos);
-      dueNanosByRange.put(range, loop.getMonotonicNanos() + delayNanos + jitterNanos);
+      long nowNanos = loop.getMonotonicNanos();
+      scheduleFlush(range, nowNanos + delayNanos, nowNanos + 3 * delayNanos);
     }
   }
 
-  /** Call it periodically, with whether any range of this server is making progress in a replay. */
-  void updatePause(boolean isReplaying) {
-    long nowNanos = loop.getMonotonicNanos();
-    replayStartNanos = isReplaying ? Math.min(replayStartNanos, nowNanos) : Long.MAX_VALUE;
-    if (isReplaying) {
-      pauseEndNanos =
-          Math.max(pauseEndNanos, nowNanos + Math.min(delayNanos, nowNanos - replayStartNanos));
-    }
-    flusher.setReplaying(nowNanos <= pauseEndNanos);
+  private void scheduleFlush(Range range, long startNanos, long deadlineNanos) {
+    long dueNanos = startNanos + loop.getRandom().nextLong(deadlineNanos - startNanos);
+    schedules.put(range, new Schedule(dueNanos, deadlineNanos));
   }
 
   /** Removes a dropped range. */
   void remove(Range range) {
-    dueNanosByRange.remove(range);
+    schedules.remove(range);
   }
 
   /** Requests the flushes that are due and that no other cause has made. Call it periodically. */
-  void requestFlushes() {
+  void requestFlushes(boolean isCatchingUp) {
     long nowNanos = loop.getMonotonicNanos();
     List<Range> dueRanges =
-        dueNanosByRange.entrySet().stream()
-            .filter(entry -> entry.getValue() <= nowNanos)
+        schedules.entrySet().stream()
+            .filter(entry -> entry.getValue().dueNanos <= nowNanos)
             .map(Map.Entry::getKey)
             .toList();
     for (Range range : dueRanges) {
-      dueNanosByRange.remove(range);
-      if (range.getLogPosition().getUnflushedReplay() != null) {
+      long deadlineNanos = requireNonNull(schedules.remove(range)).deadlineNanos;
+      if (range.getLogPosition().getUnflushedReplay() == null) {
+        continue;
+      }
+      if (isCatchingUp && nowNanos < deadlineNanos) {
+        scheduleFlush(range, nowNanos, deadlineNanos);
+      } else {
         flusher.flush(range, () -> {});
       }
     }

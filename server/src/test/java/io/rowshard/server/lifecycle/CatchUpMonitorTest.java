@@ -1,0 +1,52 @@
+package io.rowshard.server.lifecycle;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class CatchUpMonitorTest {
+  private final CatchUpMonitor monitor = new CatchUpMonitor(SECONDS.toNanos(5));
+
+  @Test
+  void backlogWithoutAReplayIsNoCatchUp() {
+    assertThat(isCatchingUp(/* backlogSeconds= */ 10, /* second= */ 0)).isFalse();
+  }
+
+  @Test
+  void catchUpLastsAsLongAgainAsItsReplay() {
+    replayThrough(3);
+
+    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 6)).isTrue();
+    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 7)).isFalse();
+  }
+
+  @Test
+  void lateBacklogResumesTheCatchUpUntilItEnds() {
+    replayThrough(1);
+    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 3)).isFalse();
+
+    assertThat(isCatchingUp(/* backlogSeconds= */ 10, /* second= */ 4)).isTrue();
+    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 5)).isTrue();
+    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 6)).isFalse();
+  }
+
+  @Test
+  void lastingOverloadDoesNotDeferBackgroundWorkForever() {
+    replayThrough(1);
+
+    for (int second = 2; second < 60; second++) {
+      assertThat(isCatchingUp(/* backlogSeconds= */ 10, second)).isEqualTo(second <= 31);
+    }
+  }
+
+  private void replayThrough(int lastSecond) {
+    for (int second = 0; second <= lastSecond; second++) {
+      assertThat(monitor.updateState(true, 0, SECONDS.toNanos(second))).isTrue();
+    }
+  }
+
+  private boolean isCatchingUp(int backlogSeconds, int second) {
+    return monitor.updateState(false, SECONDS.toNanos(backlogSeconds), SECONDS.toNanos(second));
+  }
+}
