@@ -158,6 +158,7 @@ final class ActiveCoordinator implements GroupCommitter.Listener {
     leases = new LeaseRenewals(metadata, committer);
     membership =
         new MembershipService(
+            loop,
             metadata,
             committer,
             assigner,

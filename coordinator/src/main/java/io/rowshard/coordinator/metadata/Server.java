@@ -5,6 +5,7 @@ import io.rowshard.coordinator.health.Liveness;
 import io.rowshard.coordinator.health.RecoveryLoad;
 import io.rowshard.coordinator.health.ServerContact;
 import io.rowshard.coordinator.health.ServerHealth;
+import io.rowshard.coordinator.placement.WriteBacklog;
 import io.rowshard.protocol.Limits;
 import io.rowshard.protocol.proto.RegistrationRecord;
 import io.rowshard.protocol.proto.ServerInfo;
@@ -39,6 +40,7 @@ public final class Server {
   public long excludedUntilNanos;
 
   public final RecoveryLoad recoveryLoad = new RecoveryLoad();
+  public final WriteBacklog backlog = new WriteBacklog();
 
   /** The latest verdict on the reports of its replicas' lateness. */
   public Lateness lateness = Lateness.NONE;

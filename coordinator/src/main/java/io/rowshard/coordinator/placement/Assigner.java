@@ -257,32 +257,29 @@ public final class Assigner {
         <= MAX_EXCESS_SHARE * meanCount;
   }
 
-  /**
-   * Returns the slower half of the servers, as far as their delay is long. Such a server saves
-   * fewer rows than it is sent, so its write load looks low.
-   */
+  /** Returns the slower half of the servers, as far as their writes wait for long. */
   List<Server> listBackloggedServers() {
     List<Server> servers = listServers(Server::isResponsive);
     double maxDelayMillis =
         Math.max(
             BACKLOG_DELAY_MILLIS,
-            Quartiles.computeMedian(
-                servers.stream().mapToDouble(server -> server.contact.getMeanDelayMillis())));
-    return servers.stream()
-        .filter(server -> server.contact.getMeanDelayMillis() > maxDelayMillis)
-        .toList();
+            Quartiles.computeMedian(servers.stream().mapToDouble(this::getWaitMillis)));
+    return servers.stream().filter(server -> getWaitMillis(server) > maxDelayMillis).toList();
+  }
+
+  /** Returns how long writes wait in the server, or for its credits. */
+  private double getWaitMillis(Server server) {
+    return Math.max(
+        server.contact.getMeanDelayMillis(), server.backlog.getAgeMillis(loop.getMonotonicNanos()));
   }
 
   /** The slowest recovery decides the stall, and one server's ranges do not need all others. */
-  private static List<Server> excludeSlowest(List<Server> servers) {
+  private List<Server> excludeSlowest(List<Server> servers) {
     double maxDelayMillis =
         Math.max(
             NORMAL_DELAY_MILLIS,
-            Quartiles.computeUpperQuartile(
-                servers.stream().mapToDouble(server -> server.contact.getMeanDelayMillis())));
-    return servers.stream()
-        .filter(server -> server.contact.getMeanDelayMillis() <= maxDelayMillis)
-        .toList();
+            Quartiles.computeUpperQuartile(servers.stream().mapToDouble(this::getWaitMillis)));
+    return servers.stream().filter(server -> getWaitMillis(server) <= maxDelayMillis).toList();
   }
 
   /**

@@ -86,12 +86,16 @@ public final class Balancer {
     List<Server> servers = listParticipants();
     CostModel model = new CostModel(servers, assigner.getMovingRanges());
     Predicate<Server> canSend = server -> server.outgoingMoveCount < MAX_OUTGOING_MOVE_COUNT;
-    boolean hasMoved = !hasStarted && moveRanges(model, canSend, /* hasStarted= */ false);
+    // Only a slow server's ranges gain from a move to a server that is less far behind.
+    Predicate<Server> canReceive =
+        server -> !server.isAtRangeCountLimit() && !server.backlog.isRecent(nowNanos);
+    boolean hasMoved =
+        !hasStarted && moveRanges(model, canSend, canReceive, /* hasStarted= */ false);
     if (hasStarted || hasMoved) {
-      hasMoved |= moveRanges(model, canSend, /* hasStarted= */ true);
+      hasMoved |= moveRanges(model, canSend, canReceive, /* hasStarted= */ true);
       hasStarted = hasMoved;
       servers.stream()
-          .filter(server -> !hasStarted && !server.isAtRangeCountLimit())
+          .filter(server -> !hasStarted && canReceive.test(server))
           .forEach(settledServers::add);
     }
   }
@@ -111,6 +115,7 @@ public final class Balancer {
       moveRanges(
           new CostModel(servers, assigner.getMovingRanges()),
           Balancer::mustShed,
+          server -> !server.isAtRangeCountLimit(),
           /* hasStarted= */ true);
     }
   }
@@ -188,7 +193,11 @@ public final class Balancer {
   }
 
   /** Returns whether any range moves. */
-  private boolean moveRanges(CostModel model, Predicate<Server> canSend, boolean hasStarted) {
+  private boolean moveRanges(
+      CostModel model,
+      Predicate<Server> canSend,
+      Predicate<Server> canReceive,
+      boolean hasStarted) {
     int initialMoveCount = assigner.getMoveCount();
     for (Resource resource : Resource.values()) {
       Comparator<Account> byUtilization =
@@ -197,7 +206,9 @@ public final class Balancer {
       NavigableSet<Account> sources = new TreeSet<>(byUtilization);
       NavigableSet<Account> targets = new TreeSet<>(byUtilization);
       model.getAccounts().stream().filter(each -> canSend.test(each.server)).forEach(sources::add);
-      model.getAccounts().stream().filter(Balancer::canReceive).forEach(targets::add);
+      model.getAccounts().stream()
+          .filter(each -> canReceive.test(each.server))
+          .forEach(targets::add);
       while (!sources.isEmpty() && assigner.getMoveCount() < MAX_MOVE_COUNT) {
         Account source = sources.last();
         sources.remove(source);
@@ -222,7 +233,7 @@ public final class Balancer {
             if (canSend.test(source.server)) {
               sources.add(source);
             }
-            if (canReceive(target)) {
+            if (canReceive.test(target.server)) {
               targets.add(target);
             }
             break;
@@ -231,10 +242,6 @@ public final class Balancer {
       }
     }
     return assigner.getMoveCount() > initialMoveCount;
-  }
-
-  private static boolean canReceive(Account account) {
-    return !account.server.isAtRangeCountLimit();
   }
 
   /**

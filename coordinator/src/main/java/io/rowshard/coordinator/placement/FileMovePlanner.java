@@ -82,9 +82,10 @@ final class FileMovePlanner {
     return moves;
   }
 
-  /** A file with an absent or leaving holder is left to the repair. */
+  /** A file with an absent or leaving holder, or on too few racks, is left to the repair. */
   private boolean isUseful(FileInfo file) {
     return disks.containsAll(file.getServerIdsList())
+        && topology.countRacks(file.getServerIdsList()) >= topology.getTargetRackCount()
         && canOffloadHolder(file, /* hasStarted= */ true);
   }
 

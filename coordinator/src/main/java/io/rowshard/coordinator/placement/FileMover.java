@@ -267,11 +267,17 @@ public final class FileMover {
     return server.isResponsive() && !server.isLeaving();
   }
 
-  private static boolean canCopy(Server server) {
-    return isActive(server) && server.canMakeProgress() && server.isPrompt();
+  /** A server that recovers ranges or is behind its clients needs all its capacity for those. */
+  private boolean canCopy(Server server) {
+    long nowNanos = loop.getMonotonicNanos();
+    return isActive(server)
+        && server.canMakeProgress()
+        && server.isPrompt()
+        && !server.recoveryLoad.isActive(nowNanos)
+        && !server.backlog.isRecent(nowNanos);
   }
 
-  private static boolean canReceive(@Nullable Server server) {
+  private boolean canReceive(@Nullable Server server) {
     return server != null && canCopy(server) && !server.info.getDiskFull();
   }
 

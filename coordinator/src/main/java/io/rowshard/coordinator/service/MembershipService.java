@@ -24,6 +24,7 @@ import io.rowshard.protocol.rpc.Responder;
 import io.rowshard.protocol.rpc.RpcException;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.runtime.Address;
+import io.rowshard.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class MembershipService {
   /** The weight of a new load report against the previous estimate. */
   private static final double LOAD_SMOOTHING = 0.5;
 
+  private final EventLoop loop;
   private final Metadata metadata;
   private final GroupCommitter committer;
   private final Assigner assigner;
@@ -52,6 +54,7 @@ public final class MembershipService {
   private final LeaseRenewals leases;
 
   public MembershipService(
+      EventLoop loop,
       Metadata metadata,
       GroupCommitter committer,
       Assigner assigner,
@@ -63,6 +66,7 @@ public final class MembershipService {
       Supplier<List<Integer>> slowServerIds,
       ChangeStreams changeStreams,
       LeaseRenewals leases) {
+    this.loop = loop;
     this.changeStreams = changeStreams;
     quotas = new QuotaAllocator(this::hasQuota, logId -> metadata.getOpenLog(logId) != null);
     this.leases = leases;
@@ -196,6 +200,7 @@ public final class MembershipService {
     openFailurePolicy.recordFailures(log, request.getFailedRangeIdsList());
     openFailurePolicy.recordReadFailures(log, request.getUnreadableRangeIdsList());
     replicas.recordHeartbeat(server, request.getReplicas());
+    server.backlog.recordAge(loop.getMonotonicNanos(), request.getBacklogMillis());
     if (request.getRangeLoadsCount() > 0) {
       recordLoads(log, request.getRangeLoadsList());
     }

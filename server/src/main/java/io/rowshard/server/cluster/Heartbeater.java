@@ -36,6 +36,7 @@ public final class Heartbeater {
   private final LongSupplier certificateExpiryMillis;
   private final ServerMetrics metrics;
   private final DelayMonitor delays;
+  private final LongSupplier backlogNanos;
   private final Quotas quotas;
   private final DiskProbe diskProbe;
   private final int serverId;
@@ -66,6 +67,7 @@ public final class Heartbeater {
       LongSupplier certificateExpiryMillis,
       ServerMetrics metrics,
       DelayMonitor delays,
+      LongSupplier backlogNanos,
       Quotas quotas,
       int serverId,
       int logId,
@@ -81,6 +83,7 @@ public final class Heartbeater {
     this.certificateExpiryMillis = certificateExpiryMillis;
     this.metrics = metrics;
     this.delays = delays;
+    this.backlogNanos = backlogNanos;
     this.quotas = quotas;
     this.diskProbe = new DiskProbe(loop, identity);
     this.serverId = serverId;
@@ -120,6 +123,7 @@ public final class Heartbeater {
             .setLoopDelayMillis(toMillis(delays.takeLoopDelayNanos()))
             .setDiskDelayMillis(toMillis(diskDelayNanos))
             .setDelays(delays.getReport())
+            .setBacklogMillis(toMillis(backlogNanos.getAsLong()))
             .addAllLateServerIds(lateServerIds)
             .setDiskTotalBytes(disk.totalBytes())
             .setDiskFreeBytes(disk.freeBytes())
