@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 @ForEachSeed
 final class RestartGapScenarioTest {
   private static final String TELEMETRY = "telemetry";
-  private static final Duration TIME_TO_LIVE = Duration.ofSeconds(240);
+  private static final Duration TIME_TO_LIVE = Duration.ofMinutes(4);
   private static final int OUTAGE_SECONDS = 20;
 
   private final Scenario scenario;
