@@ -8,6 +8,6 @@
 
 **Fix:** `ExactJsonConverter` returns a `MalformedValue`, and the task reports the record. That value throws on every access. A marker with ordinary contents could be removed by a transformation, and a constant delta would then be billed.
 
-**Cost:** The converter no longer suits other connectors. A transformation that reads the value still fails on [Connect's path](../open/transformation-failure-skips-dead-letter-queue.md).
+**Cost:** The converter no longer suits other connectors. A transformation that reads the value fails on [Connect's path](transformation-failure-skips-dead-letter-queue.md).
 
 **Tests:** `WorkerSimulationTest`, `StoredValuesTest.transformationDoesNotHideAMalformedDocument`.

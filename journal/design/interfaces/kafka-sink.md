@@ -54,6 +54,27 @@ An increment or append that its row rejects must stay rejected once it is a dead
 
 If that delete conflicts, another owner has used the key meanwhile, and one more attempt of the record gives its outcome. A replay's conflict is followed by the same delete, which is a duplicate if the record was rejected before.
 
+## Premature records
+
+A record whose table is absent, or whose time is over a day ahead, can become valid, and no marker can use up its key. Once it is skipped, a replay applies it after later records.
+
+| Option | Verdict |
+|---|---|
+| A marker without an event time | It lasts one retention, and refuses the corrected resend of an event whose time had the wrong unit. An absent table has no keys at all. |
+| A marker with the future time | A lost run with it would refuse all current events until that time. |
+| Compare the time with the Kafka timestamp | It is the same in each replay, but rejects valid backfills, and misses the default `event.time`. |
+| List the skipped offsets in the commit's metadata | A rewind erases it, and that is what an operator does after creating the table. |
+| Stop the task, unless `skip.premature` is set | Chosen, as for expired keys. A time after the year 9999, as with a wrong unit, never becomes valid, so it is still skipped. |
+
+## Connect's private fields
+
+The API hides two things that the guarantees need: the outcome of a dead letter that Connect itself sends, and the consumer. `WorkerAccess` reads them by reflection.
+The alternatives were to refuse every tolerant connector with a transformation, and a table of the sink's own, which every connector would have had to create and be granted.
+
+`MappingGuard` stores a hash of the mapping, and an end of the written offsets, in the metadata of the committed offset. An exact end before each write would cost a commit for each poll.
+So the first write after a commit raises the end to infinity, and the next commit lowers it to what was written. A task that inherits infinity replaces it by the log's end at its first fetch.
+The converters are not in the hash, because changing them is the remedy for several errors that stop a task, and their settings hold credentials that rotate.
+
 ## Values across an upgrade
 
 A record that one release wrote can be replayed by the next. If only its cells differ, the replay fails with `KEY_CONFLICT`, and is reported. If its table, row key or idempotency key differed, it would count twice without any error.

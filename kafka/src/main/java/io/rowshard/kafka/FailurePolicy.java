@@ -2,13 +2,13 @@ package io.rowshard.kafka;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteStatus;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import java.time.Instant;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
@@ -21,7 +21,17 @@ import org.slf4j.LoggerFactory;
 final class FailurePolicy implements WriteScheduler.FailureHandler {
   private static final Logger LOG = LoggerFactory.getLogger(FailurePolicy.class);
   private static final long RETRY_LOG_INTERVAL_NANOS = SECONDS.toNanos(10);
-  private static final int MAX_REPORT_ATTEMPT_COUNT = 10;
+  private static final Pattern FUTURE_TIME = Pattern.compile(" (\\d+) is over a day ahead;");
+
+  /** No replay reaches a later time, such as one in microseconds. */
+  private static final long MAX_REACHABLE_MILLIS =
+      Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
+
+  private static final String PREMATURE_REMEDY =
+      "it can become valid, so a replay would apply it after later records if it were skipped."
+          + " Create its table or wait for its time, and restart the task. To skip such records, set "
+          + SinkConfig.SKIP_PREMATURE
+          + "=true and errors.tolerance=all";
   private static final String EXPIRY_REMEDY =
       "if it is a replay, it may have taken effect. To write such puts and deletes, set "
           + SinkConfig.EXACTLY_ONCE
@@ -34,23 +44,22 @@ final class FailurePolicy implements WriteScheduler.FailureHandler {
 
   private final boolean toleratesErrors;
   private final boolean skipsExpired;
+  private final boolean skipsPremature;
   private final boolean isTableFromContent;
-  private final boolean hasDeadLetterQueue;
   private final @Nullable ErrantRecordReporter reporter;
-  private final Queue<Future<Void>> reports = new ArrayDeque<>();
   private long retryCount;
   private long nextRetryLogNanos = System.nanoTime();
 
   FailurePolicy(
       boolean toleratesErrors,
       boolean skipsExpired,
+      boolean skipsPremature,
       boolean isTableFromContent,
-      boolean hasDeadLetterQueue,
       @Nullable ErrantRecordReporter reporter) {
     this.toleratesErrors = toleratesErrors;
     this.skipsExpired = skipsExpired;
+    this.skipsPremature = skipsPremature;
     this.isTableFromContent = isTableFromContent;
-    this.hasDeadLetterQueue = hasDeadLetterQueue;
     this.reporter = reporter;
   }
 
@@ -70,6 +79,10 @@ final class FailurePolicy implements WriteScheduler.FailureHandler {
         // The sink's own delay expires a whole backlog of valid records.
         throw new ConnectException(
             describeRecord(record) + " failed with " + reason + "; " + EXPIRY_REMEDY, failure);
+      }
+      if (isPremature(failure) && !(skipsPremature && toleratesErrors)) {
+        throw new ConnectException(
+            describeRecord(record) + " failed with " + reason + "; " + PREMATURE_REMEDY, failure);
       }
       rejectRecord(
           record, code == ErrorCode.KEY_CONFLICT ? reason + "; " + CONFLICT_NOTE : reason, failure);
@@ -98,48 +111,18 @@ final class FailurePolicy implements WriteScheduler.FailureHandler {
       LOG.warn("{}; skipped, because errors.tolerance=all", error.getMessage());
       return;
     }
-    reports.add(startReport(reporter, record, error));
-    while (!reports.isEmpty() && reports.element().isDone()) {
-      awaitOldestReport();
-    }
+    var unused = reporter.report(record, error); // DeadLetters has its outcome.
   }
 
-  /**
-   * Returns a future with the outcome of the report. Connect discards an outcome that exists when
-   * its call returns, and reports success. That is nearly always the producer's refusal, as for a
-   * size or a missing permission, but can be a fast broker's confirmation, so this repeats it.
-   */
-  private Future<Void> startReport(
-      ErrantRecordReporter reporter, SinkRecord record, DataException error) {
-    for (int i = 0; i < MAX_REPORT_ATTEMPT_COUNT; i++) {
-      Future<Void> report = reporter.report(record, error);
-      if (!hasDeadLetterQueue || !report.isDone()) {
-        return report;
-      }
+  /** Returns whether the rejection can end, and no {@link RejectionRecorder} can make it final. */
+  static boolean isPremature(WriteException rejection) {
+    if (rejection.getCode() != ErrorCode.INVALID_ARGUMENT) {
+      return rejection.getCode() == ErrorCode.TABLE_NOT_FOUND;
     }
-    throw new ConnectException(
-        "the dead-letter queue's producer refuses a record, for the cause that the worker's"
-            + " DeadLetterQueueReporter has logged: "
-            + error.getMessage(),
-        error);
-  }
-
-  /** Waits until the dead-letter queue has every rejected record, or throws. */
-  void awaitReports() {
-    while (!reports.isEmpty()) {
-      awaitOldestReport();
-    }
-  }
-
-  private void awaitOldestReport() {
-    try {
-      reports.remove().get();
-    } catch (ExecutionException e) {
-      throw new ConnectException("a write to the dead-letter queue failed: " + e.getCause(), e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new ConnectException("interrupted while waiting for the dead-letter queue", e);
-    }
+    // The servers' clock decides this, and only their message tells it from other causes.
+    Matcher matcher = FUTURE_TIME.matcher(String.valueOf(rejection.getMessage()));
+    Long timeMillis = matcher.find() ? Longs.tryParse(matcher.group(1)) : null;
+    return timeMillis != null && timeMillis <= MAX_REACHABLE_MILLIS;
   }
 
   private static boolean needsOperator(ErrorCode code) {

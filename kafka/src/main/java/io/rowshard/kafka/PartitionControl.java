@@ -68,7 +68,7 @@ final class PartitionControl {
   }
 
   private void openPartition(SinkRecord record) {
-    var partition = new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
+    TopicPartition partition = PendingRecord.getPartition(record);
     if (unprotectedPartitions.contains(partition)) {
       throw new ConnectException(
           "a pause or resume interrupted the assignment of partition=%s, so Connect may have discarded records; restart the task, which reads them again"

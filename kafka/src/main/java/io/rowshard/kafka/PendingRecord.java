@@ -59,6 +59,10 @@ final class PendingRecord {
   }
 
   TopicPartition getPartition() {
+    return getPartition(record);
+  }
+
+  static TopicPartition getPartition(SinkRecord record) {
     return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
   }
 

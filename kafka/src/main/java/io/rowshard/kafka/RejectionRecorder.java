@@ -47,7 +47,8 @@ final class RejectionRecorder {
     return write.exceptionallyCompose(
         thrown -> {
           WriteException failure = WriteScheduler.unwrapFailure(thrown);
-          return isRejection(failure, ErrorCode.INVALID_ARGUMENT)
+          return (isRejection(failure, ErrorCode.INVALID_ARGUMENT)
+                      && !FailurePolicy.isPremature(failure))
                   || isRejection(failure, ErrorCode.KEY_CONFLICT)
               ? recordRejection(record, failure)
               : write;

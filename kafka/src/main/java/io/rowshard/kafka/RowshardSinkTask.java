@@ -4,9 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rowshard.client.Mutation;
 import io.rowshard.client.WriteResult;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,6 +50,13 @@ public final class RowshardSinkTask extends SinkTask {
   private final Function<SinkConfig, MutationWriter> writerFactory;
   private final LongSupplier nanoClock;
 
+  private final DeadLetters deadLetters = new DeadLetters();
+
+  /** The records that wait for the {@link MappingGuard}. All partitions are paused meanwhile. */
+  private final Queue<SinkRecord> heldRecords = new ArrayDeque<>();
+
+  private WorkerAccess worker;
+  private @Nullable MappingGuard mappingGuard;
   private PartitionControl partitionControl;
   private MutationWriter writer;
   private RecordMapper mapper;
@@ -81,14 +91,23 @@ public final class RowshardSinkTask extends SinkTask {
     bufferBytes = config.getLong(SinkConfig.BUFFER_BYTES);
     partitionControl = new PartitionControl(context);
     mapper = new RecordMapper(config);
+    worker = new WorkerAccess(context);
+    worker.observeReports(deadLetters);
+    boolean isExactlyOnce = config.getBoolean(SinkConfig.EXACTLY_ONCE);
+    if (isExactlyOnce) {
+      mappingGuard =
+          new MappingGuard(
+              worker.getConsumer(), config.computeMappingHash(), Duration.ofNanos(MAX_WAIT_NANOS));
+    }
     ErrantRecordReporter reporter = context.errantRecordReporter();
     hasReporter = reporter != null && config.toleratesErrors();
     failurePolicy =
         new FailurePolicy(
             config.toleratesErrors(),
             config.getBoolean(SinkConfig.SKIP_EXPIRED),
+            // Without keys, a replay writes the row's later records again too.
+            config.getBoolean(SinkConfig.SKIP_PREMATURE) || !isExactlyOnce,
             mapper.getTable().usesSource(Template.Source.CONTENT),
-            config.hasDeadLetterQueue(),
             reporter);
     writer = writerFactory.apply(config);
     if (config.getBoolean(SinkConfig.AWAIT_STANDBY)) {
@@ -121,9 +140,14 @@ public final class RowshardSinkTask extends SinkTask {
       throw fatalFailure;
     }
     try {
+      worker.checkTolerance();
       partitionControl.startBatch(records);
-      records.forEach(this::addRecord);
+      heldRecords.addAll(records);
+      while (!heldRecords.isEmpty() && tryAddRecord(heldRecords.element())) {
+        heldRecords.remove();
+      }
       applyBackpressure();
+      deadLetters.checkFinishedReports();
     } catch (RuntimeException e) {
       fatalFailure = e;
       throw e;
@@ -142,8 +166,7 @@ public final class RowshardSinkTask extends SinkTask {
       try {
         flushWriter();
         scheduler.awaitPendingBytes(0, MAX_WAIT_NANOS);
-        // Connect awaits only the reports from before this call.
-        failurePolicy.awaitReports();
+        deadLetters.awaitReports();
         offsets = computeCommittableOffsets(currentOffsets);
       } catch (RuntimeException e) {
         fatalFailure = e;
@@ -156,6 +179,10 @@ public final class RowshardSinkTask extends SinkTask {
   @Override
   public void close(Collection<TopicPartition> partitions) {
     scheduler.removePartitions(partitions);
+    heldRecords.removeIf(record -> partitions.contains(PendingRecord.getPartition(record)));
+    if (mappingGuard != null) {
+      mappingGuard.removePartitions(partitions);
+    }
     if (standbyOffsets != null) {
       standbyOffsets.removePartitions(partitions);
     }
@@ -186,6 +213,7 @@ public final class RowshardSinkTask extends SinkTask {
   /** Partitions that wait for a quota leave half of the buffer to the others. */
   private boolean isBlocked(TopicPartition partition) {
     return isBufferFull
+        || !heldRecords.isEmpty()
         || (scheduler.getPendingBytes() > bufferBytes / 2
             && scheduler.getThrottledPartitions().contains(partition));
   }
@@ -194,15 +222,21 @@ public final class RowshardSinkTask extends SinkTask {
       Map<TopicPartition, OffsetAndMetadata> currentOffsets) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(currentOffsets);
     offsets.keySet().removeIf(partition -> !partitionControl.isOpen(partition));
-    scheduler
-        .findFirstPendingOffsets()
-        .forEach(
-            (partition, offset) ->
-                offsets.computeIfPresent(
-                    partition,
-                    (unused, current) ->
-                        offset < current.offset() ? new OffsetAndMetadata(offset) : current));
-    return standbyOffsets == null ? offsets : standbyOffsets.confirmOffsets(offsets);
+    Map<TopicPartition, Long> firstOffsets = scheduler.findFirstPendingOffsets();
+    for (SinkRecord record : heldRecords) {
+      firstOffsets.merge(
+          PendingRecord.getPartition(record), record.originalKafkaOffset(), Math::min);
+    }
+    firstOffsets.forEach(
+        (partition, offset) ->
+            offsets.computeIfPresent(
+                partition,
+                (unused, current) ->
+                    offset < current.offset() ? new OffsetAndMetadata(offset) : current));
+    var confirmed = standbyOffsets == null ? offsets : standbyOffsets.confirmOffsets(offsets);
+    return mappingGuard == null
+        ? confirmed
+        : mappingGuard.prepareCommit(currentOffsets.keySet(), confirmed);
   }
 
   private CompletableFuture<WriteResult> startWrite(Mutation mutation) {
@@ -217,17 +251,29 @@ public final class RowshardSinkTask extends SinkTask {
             });
   }
 
-  private void addRecord(SinkRecord record) {
+  /** Returns false if the record must be held, because the group's coordinator has not answered. */
+  private boolean tryAddRecord(SinkRecord record) {
+    TopicPartition partition = PendingRecord.getPartition(record);
+    long offset = record.originalKafkaOffset();
+    if (mappingGuard != null && !mappingGuard.tryCheckRecord(partition, offset)) {
+      return false;
+    }
     Mutation mutation;
     try {
       mutation = mapper.mapRecord(record);
     } catch (DataException e) {
       failurePolicy.rejectRecord(record, e.getMessage(), e);
-      return;
+      return true;
     }
-    if (mutation != null) {
-      scheduler.addRecord(new PendingRecord(record, mutation, hasReporter));
+    if (mutation == null) {
+      return true;
     }
+    if (mappingGuard != null
+        && !mappingGuard.tryStartWrite(partition, offset, deadLetters::awaitReports)) {
+      return false;
+    }
+    scheduler.addRecord(new PendingRecord(record, mutation, hasReporter));
+    return true;
   }
 
   private void requestPoll() {

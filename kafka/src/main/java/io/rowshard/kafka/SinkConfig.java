@@ -1,14 +1,19 @@
 package io.rowshard.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.config.ConfigDef.Importance.HIGH;
 import static org.apache.kafka.common.config.ConfigDef.Importance.LOW;
 import static org.apache.kafka.common.config.ConfigDef.Importance.MEDIUM;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.rowshard.client.ClientConfig;
 import io.rowshard.client.TlsSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Range;
@@ -28,6 +33,7 @@ final class SinkConfig extends AbstractConfig {
   static final String TOMBSTONES = "rowshard.tombstones";
   static final String EXACTLY_ONCE = "rowshard.exactly.once";
   static final String SKIP_EXPIRED = "rowshard.skip.expired";
+  static final String SKIP_PREMATURE = "rowshard.skip.premature";
   static final String AWAIT_STANDBY = "rowshard.await.standby";
   static final String IDEMPOTENCY_KEY = "rowshard.idempotency.key";
   static final String EVENT_TIME = "rowshard.event.time";
@@ -113,6 +119,15 @@ final class SinkConfig extends AbstractConfig {
             false,
             LOW,
             "True treats a record with KEY_EXPIRED as invalid, so errors.tolerance=all skips it.")
+        // Off because a replay can apply a skipped record after later ones; see
+        // journal/design/interfaces/kafka-sink.md. Turn it on to pass records that never become
+        // valid.
+        .define(
+            SKIP_PREMATURE,
+            ConfigDef.Type.BOOLEAN,
+            false,
+            LOW,
+            "True treats a record whose table is absent, or whose time is over a day ahead, as invalid.")
         // Off because it needs a standby. With one, it makes the loss of a site lose no record; see
         // journal/design/interfaces/standby.md.
         .define(
@@ -161,9 +176,23 @@ final class SinkConfig extends AbstractConfig {
     return "all".equalsIgnoreCase(String.valueOf(originals().get("errors.tolerance")).strip());
   }
 
-  boolean hasDeadLetterQueue() {
-    Object topic = originals().get("errors.deadletterqueue.topic.name");
-    return topic != null && !topic.toString().isBlank();
+  /**
+   * Returns a hash of the settings that select a record's table, row and idempotency key. Committed
+   * offsets store it, so it must not change.
+   */
+  String computeMappingHash() {
+    Map<String, String> settings = new TreeMap<>();
+    Stream.of(TABLE, ROW_KEY, IDEMPOTENCY_KEY).forEach(name -> settings.put(name, getString(name)));
+    originals()
+        .forEach(
+            (name, value) -> {
+              if (name.startsWith("transforms") || name.startsWith("predicates")) {
+                settings.put(name, String.valueOf(value).strip());
+              }
+            });
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    settings.forEach((name, value) -> hasher.putString(name + "=" + value + "\n", UTF_8));
+    return hasher.hash().toString();
   }
 
   /** Returns the client's settings, or throws a {@link ConfigException}. */

@@ -324,6 +324,50 @@ final class ConnectIT {
   }
 
   @Test
+  void failedTransformationThatTheDeadLetterQueueRefusesIsNotCommitted() throws Exception {
+    String topic = "transformed";
+    createTopicAndTable(topic, 1);
+    connect.createTopic("transformed-rejected", 1);
+    createBillingConnector(
+        topic,
+        "errors.tolerance=all",
+        "errors.deadletterqueue.topic.name=transformed-rejected",
+        "producer.override.max.request.size=1000",
+        "transforms=flatten",
+        "transforms.flatten.type=org.apache.kafka.connect.transforms.Flatten$Value");
+    producer.send(new ProducerRecord<>(topic, "a", "{".repeat(5000))).get();
+
+    assertThat(waitForFailure(topic)).contains("producer refuses a record", "offset=0");
+    assertThat(connect.sumCommittedOffsets(topic)).isZero();
+  }
+
+  @Test
+  void futureTimeStopsATolerantTaskAndItsUncommittedRecordsFixTheMapping() throws Exception {
+    String topic = "premature";
+    createTopicAndTable(topic, 1);
+    long nowMillis = System.currentTimeMillis();
+    sendEvent(topic, "a", 1, nowMillis * 1000, "3");
+    sendEvent(topic, "a", 2, nowMillis, "5");
+    sendEvent(topic, "a", 3, nowMillis + Duration.ofDays(2).toMillis(), "7");
+    createBillingConnector(topic, "errors.tolerance=all");
+    assertThat(waitForFailure(topic)).contains("offset=2", SinkConfig.SKIP_PREMATURE);
+
+    String[] settings = {"errors.tolerance=all", "rowshard.skip.premature=true"};
+    String[] changed = ObjectArrays.concat(settings, "rowshard.row.key=x${key}");
+    createBillingConnector(topic, changed);
+    waitUntil("the mapping is refused", () -> waitForFailure(topic).contains("could count twice"));
+    createBillingConnector(topic, settings);
+    waitUntil("all offsets are committed", () -> connect.sumCommittedOffsets(topic) == 3);
+    connect.sendCommand("DELETE", "/connectors/" + topic, Map.of());
+    createBillingConnector(topic, changed);
+    sendEvent(topic, "a", 4, nowMillis, "10");
+    waitUntil("the next offset is committed", () -> connect.sumCommittedOffsets(topic) == 4);
+
+    assertThat(getRow(topic, "a").getLong("cents")).isEqualTo(5);
+    assertThat(getRow(topic, "xa").getLong("cents")).isEqualTo(10);
+  }
+
+  @Test
   void invalidRecordStopsTheTaskWithItsCauseAndIsNotCommitted() throws Exception {
     String topic = "strict";
     createTopicAndTable(topic, 1);
@@ -409,6 +453,14 @@ final class ConnectIT {
     load.verifyTables(client);
     System.out.printf(
         "%s: exact after %d ms%n", name, (System.nanoTime() - startNanos) / 1_000_000);
+  }
+
+  /** Returns the stack trace of the connector's first task. */
+  private static String waitForFailure(String connector) throws Exception {
+    waitUntil(
+        "the task fails",
+        () -> connect.fetchTasks(0, connector).findValuesAsText("state").contains("FAILED"));
+    return connect.fetchTasks(0, connector).path(0).path("trace").asText();
   }
 
   private static void waitForCommits(BillingLoad load) throws Exception {

@@ -9,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -19,6 +21,7 @@ import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.WakeupException;
 
 /**
@@ -34,8 +37,9 @@ final class ModelConsumer extends MockConsumer<byte[], byte[]> {
   }
 
   private final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> logs;
-  private final Map<TopicPartition, Long> committedOffsets;
+  private final Map<TopicPartition, OffsetAndMetadata> committedOffsets;
   private final ObjLongConsumer<TopicPartition> commitChecker;
+  private final BooleanSupplier isCoordinatorDown;
   private final Random random;
   private final Set<TopicPartition> assignedPartitions = new LinkedHashSet<>();
   private final Set<TopicPartition> pausedPartitions = new HashSet<>();
@@ -50,13 +54,15 @@ final class ModelConsumer extends MockConsumer<byte[], byte[]> {
 
   ModelConsumer(
       Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> logs,
-      Map<TopicPartition, Long> committedOffsets,
+      Map<TopicPartition, OffsetAndMetadata> committedOffsets,
       ObjLongConsumer<TopicPartition> commitChecker,
+      BooleanSupplier isCoordinatorDown,
       Random random) {
     super("earliest");
     this.logs = logs;
     this.committedOffsets = committedOffsets;
     this.commitChecker = commitChecker;
+    this.isCoordinatorDown = isCoordinatorDown;
     this.random = random;
   }
 
@@ -64,7 +70,10 @@ final class ModelConsumer extends MockConsumer<byte[], byte[]> {
     return hasInterruptedAssignment;
   }
 
-  /** {@code action} runs before each listener call, as another thread's would. */
+  /**
+   * {@code action} runs before each listener call and each request of the sink, as another thread's
+   * would.
+   */
   void scheduleRebalance(Rebalance type, List<TopicPartition> partitions, Runnable action) {
     nextRebalance = type;
     nextAssignment = partitions;
@@ -134,7 +143,8 @@ final class ModelConsumer extends MockConsumer<byte[], byte[]> {
     checkAssigned(List.of(partition));
     if (!positions.containsKey(partition)) {
       checkWakeup();
-      positions.put(partition, committedOffsets.getOrDefault(partition, 0L));
+      positions.put(
+          partition, committedOffsets.getOrDefault(partition, new OffsetAndMetadata(0)).offset());
     }
     return positions.get(partition);
   }
@@ -151,6 +161,42 @@ final class ModelConsumer extends MockConsumer<byte[], byte[]> {
     storeOffsets(offsets);
   }
 
+  /** The sink's own commit, which can time out before or after it has taken effect. */
+  @Override
+  public synchronized void commitSync(
+      Map<TopicPartition, OffsetAndMetadata> offsets, Duration timeout) {
+    checkCoordinator();
+    storeOffsets(offsets);
+    checkCoordinator();
+  }
+
+  @Override
+  public synchronized Map<TopicPartition, OffsetAndMetadata> committed(
+      Set<TopicPartition> partitions, Duration timeout) {
+    checkCoordinator();
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    partitions.forEach(partition -> offsets.put(partition, committedOffsets.get(partition)));
+    return offsets;
+  }
+
+  @Override
+  public synchronized long position(TopicPartition partition, Duration timeout) {
+    return position(partition);
+  }
+
+  @Override
+  public synchronized OptionalLong currentLag(TopicPartition partition) {
+    return OptionalLong.of(logs.get(partition).size() - position(partition));
+  }
+
+  private void checkCoordinator() {
+    concurrentAction.run();
+    checkWakeup();
+    if (isCoordinatorDown.getAsBoolean()) {
+      throw new TimeoutException("injected");
+    }
+  }
+
   @Override
   public synchronized void commitAsync(
       Map<TopicPartition, OffsetAndMetadata> offsets, OffsetCommitCallback callback) {
@@ -162,7 +208,7 @@ final class ModelConsumer extends MockConsumer<byte[], byte[]> {
     offsets.forEach(
         (partition, offset) -> {
           commitChecker.accept(partition, offset.offset());
-          committedOffsets.put(partition, offset.offset());
+          committedOffsets.put(partition, offset);
         });
   }
 

@@ -3,8 +3,8 @@ package io.rowshard.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.base.Throwables;
 import io.rowshard.client.ErrorCode;
@@ -30,12 +30,14 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.RetriableException;
 import org.apache.kafka.connect.runtime.WorkerTaskDriver;
 import org.apache.kafka.connect.runtime.errors.ProcessingContext;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -43,20 +45,19 @@ import org.apache.kafka.connect.transforms.Flatten;
 import org.apache.kafka.connect.transforms.RegexRouter;
 import org.apache.kafka.connect.transforms.Transformation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * Runs the task in Kafka's {@code WorkerSinkTask} under seeded pauses, rebalances, restarts,
- * outages, quotas and failures of the dead-letter queue, with and without a renamed topic. Each
- * commit must cover only saved records and dead letters, and the table must end as after one pass
- * in order.
+ * outages, quotas and failures of the group's coordinator and the dead-letter queue, with and
+ * without a renamed topic. Each commit must cover only saved records and dead letters, and the
+ * table must end as after one pass in order.
  */
 final class WorkerSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("kafka.seed.count", 500);
   private static final int RECORD_COUNT = 60;
   private static final int FAULT_STEP_COUNT = 250;
   private static final int MAX_RECOVERY_STEP_COUNT = 3000;
+  private static final String CHANGED_PREFIX = "changed-";
   private static final String QUEUE_FAILURE = "injected failure of the dead-letter queue";
   private static final List<TopicPartition> PARTITIONS =
       IntStream.range(0, 3).mapToObj(index -> new TopicPartition("events", index)).toList();
@@ -67,6 +68,7 @@ final class WorkerSimulationTest {
         List.of(
             "org.apache.kafka.connect.runtime",
             RowshardSinkTask.class.getName(),
+            MappingGuard.class.getName(),
             FailurePolicy.class.getName())) {
       System.setProperty("org.slf4j.simpleLogger.log." + name, "off");
     }
@@ -80,33 +82,59 @@ final class WorkerSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void waitsForTheDeadLetterOfAFailedTransformation() {
-    Simulation simulation = new Simulation(0);
-    simulation.transformation = new Flatten.Value<>();
-    simulation.transformation.configure(Map.of());
-
-    Throwable thrown = catchThrowable(simulation::runWithoutFaults);
-
-    if (thrown != null) {
-      assertThat(thrown).hasMessageContaining("is neither saved nor a dead letter");
+    for (int seed = 0; seed < SEED_COUNT / 5; seed++) {
+      Simulation simulation = new Simulation(seed);
+      simulation.transformation = new Flatten.Value<>();
+      simulation.transformation.configure(Map.of());
+      simulation.run();
     }
-    assertSoftly(softly -> softly.assertThat(thrown).isNull());
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void recordOfAnAbsentTableHasNoEffectInAReplay() {
+  void recordOfAnAbsentTableStopsTheTaskAndIsAppliedInOrder() {
     Simulation simulation = new Simulation(0);
     simulation.isTableAbsent = true;
-    simulation.runWithoutFaults();
-    assertThat(simulation.deadLetters).hasSize(PARTITIONS.size() * RECORD_COUNT);
+    assertThatThrownBy(simulation::runWithoutFaults)
+        .hasStackTraceContaining(SinkConfig.SKIP_PREMATURE);
     simulation.isTableAbsent = false;
-    simulation.committedOffsets.clear();
 
     simulation.runWithoutFaults();
 
-    assertSoftly(softly -> softly.assertThat(simulation.table.appliedKeys).isEmpty());
+    simulation.checkResult();
+  }
+
+  @Test
+  void prematureRecordsAreSkippedOnRequest() {
+    Simulation simulation = new Simulation(0);
+    simulation.isTableAbsent = true;
+    simulation.skipsPremature = true;
+
+    simulation.runWithoutFaults();
+
+    assertThat(simulation.deadLetters).hasSize(PARTITIONS.size() * RECORD_COUNT);
+  }
+
+  @Test
+  void cancelledTaskWritesNoRecordAfterOneThatConnectHasDropped() {
+    Simulation simulation = new Simulation(0);
+    simulation.toleratesErrors = false;
+    simulation.transformation =
+        new RegexRouter<>() {
+          @Override
+          public SinkRecord apply(SinkRecord record) {
+            if (record.kafkaOffset() > 0) {
+              return record;
+            }
+            simulation.driver.cancelTask();
+            throw new RetriableException("injected");
+          }
+        };
+
+    assertThatThrownBy(simulation::runWithoutFaults).hasStackTraceContaining("was cancelled");
+
+    assertThat(simulation.writes).isEmpty();
+    assertThat(simulation.committedOffsets).isEmpty();
   }
 
   @Test
@@ -122,33 +150,53 @@ final class WorkerSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void recordWithAFutureEventTimeHasNoEffectInAReplay() {
+  void recordWithAFutureEventTimeStopsTheTaskAndIsAppliedInOrder() {
     Simulation simulation = new Simulation(0);
     simulation.maxEventTimeMillis = 0;
-    simulation.runWithoutFaults();
-    assertThat(simulation.deadLetters).hasSize(PARTITIONS.size() * RECORD_COUNT);
+    assertThatThrownBy(simulation::runWithoutFaults)
+        .hasStackTraceContaining(SinkConfig.SKIP_PREMATURE);
     simulation.maxEventTimeMillis = Long.MAX_VALUE;
-    simulation.committedOffsets.clear();
 
     simulation.runWithoutFaults();
 
-    assertSoftly(softly -> softly.assertThat(simulation.table.appliedKeys).isEmpty());
+    simulation.checkResult();
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void uncommittedRecordIsNotAppliedAgainAfterAChangeOfTheMapping() {
+    int refusalCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Simulation simulation = new Simulation(seed);
+      simulation.runWithFaults(1 + seed % FAULT_STEP_COUNT);
+      simulation.idempotencyKey = CHANGED_PREFIX + "${position}";
+
+      Throwable thrown = catchThrowable(simulation::runWithoutFaults);
+
+      if (thrown != null) {
+        assertThat(thrown).as("seed=%s", seed).hasStackTraceContaining("could count twice");
+        refusalCount++;
+      }
+      simulation.finishAllWrites();
+      assertThat(simulation.table.appliedKeys)
+          .as("seed=%s", seed)
+          .noneMatch(key -> simulation.table.appliedKeys.contains(CHANGED_PREFIX + key));
+    }
+    assertThat(refusalCount).isPositive();
+  }
+
+  @Test
+  void mappingCanChangeAfterAStopWithoutPendingRecords() {
     Simulation simulation = new Simulation(0);
+    var logs = Map.copyOf(simulation.logs);
+    simulation.logs.replaceAll((partition, log) -> log.subList(0, RECORD_COUNT / 2));
+    simulation.runWithFaults(FAULT_STEP_COUNT);
+    simulation.runUntilCommitted();
+    simulation.logs.putAll(logs);
+    simulation.idempotencyKey = CHANGED_PREFIX + "${position}";
+
     simulation.runWithoutFaults();
-    Set<String> appliedKeys = Set.copyOf(simulation.table.appliedKeys);
-    simulation.committedOffsets.clear();
-    simulation.idempotencyKey = "changed-${position}";
 
-    // A fix may stop the task instead.
-    var unused = catchThrowable(simulation::runWithoutFaults);
-
-    assertSoftly(softly -> softly.assertThat(simulation.table.appliedKeys).isEqualTo(appliedKeys));
+    simulation.checkResult();
   }
 
   private record Write(Mutation mutation, CompletableFuture<WriteResult> future) {}
@@ -158,7 +206,7 @@ final class WorkerSimulationTest {
     private final Random random;
     private final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> logs =
         new LinkedHashMap<>();
-    private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
+    private final Map<TopicPartition, OffsetAndMetadata> committedOffsets = new HashMap<>();
     private final Map<String, String> expectedValues = new HashMap<>();
     private final Set<String> expectedDeadLetters = new HashSet<>();
     private final Set<String> deadLetters = new HashSet<>();
@@ -176,6 +224,8 @@ final class WorkerSimulationTest {
     private boolean isInCallback;
     private int refusedWriteCount;
     private boolean isTableAbsent;
+    private boolean skipsPremature;
+    private boolean toleratesErrors = true;
     private boolean hasFaults = true;
     private boolean isOutage;
     private boolean hasQuota;
@@ -198,12 +248,26 @@ final class WorkerSimulationTest {
     }
 
     void run() {
+      runWithFaults(FAULT_STEP_COUNT);
+      runUntilCommitted();
+      checkResult();
+    }
+
+    void runWithFaults(int stepCount) {
       startTask();
-      for (int step = 0; step < FAULT_STEP_COUNT; step++) {
+      for (int step = 0; step < stepCount; step++) {
         injectFault();
         runStep();
       }
-      runUntilCommitted();
+    }
+
+    void finishAllWrites() {
+      while (!writes.isEmpty()) {
+        finishWrite(writes.remove());
+      }
+    }
+
+    void checkResult() {
       assertThat(table.values).as("seed=%s", seed).isEqualTo(expectedValues);
       assertThat(deadLetters).as("seed=%s", seed).isEqualTo(expectedDeadLetters);
       assertThat(table.appliedKeys).as("seed=%s", seed).noneMatch(deadLetters::contains);
@@ -258,7 +322,13 @@ final class WorkerSimulationTest {
     }
 
     private void startTask() {
-      consumer = new ModelConsumer(logs, committedOffsets, this::checkCommit, random);
+      consumer =
+          new ModelConsumer(
+              logs,
+              committedOffsets,
+              this::checkCommit,
+              () -> hasFaults && random.nextInt(10) == 0,
+              random);
       consumer.scheduleRebalance(Rebalance.EAGER, PARTITIONS, () -> {});
       var converter = new ExactJsonConverter();
       converter.configure(Map.of("schemas.enable", "false"), /* isKey= */ false);
@@ -267,7 +337,8 @@ final class WorkerSimulationTest {
               "127.0.0.1:7400",
               "events",
               "task.class=" + RowshardSinkTask.class.getName(),
-              "errors.tolerance=all",
+              "errors.tolerance=" + (toleratesErrors ? "all" : "none"),
+              "rowshard.skip.premature=" + skipsPremature,
               "errors.deadletterqueue.topic.name=rejected",
               "rowshard.operation=${value.operation}",
               "rowshard.table=${key}",
@@ -358,9 +429,14 @@ final class WorkerSimulationTest {
       return isTableAbsent ? ErrorCode.TABLE_NOT_FOUND : table.applyMutation(mutation);
     }
 
-    private static void failWrite(Write write, WriteStatus status, ErrorCode code) {
+    private void failWrite(Write write, WriteStatus status, ErrorCode code) {
+      long timeMillis = write.mutation.getEventTimeMillis();
+      String reason =
+          timeMillis > maxEventTimeMillis
+              ? "eventTimeMillis " + timeMillis + " is over a day ahead; injected"
+              : "injected";
       write.future.completeExceptionally(
-          new WriteException(status, code, write.mutation, "injected", null));
+          new WriteException(status, code, write.mutation, reason, null));
     }
 
     /** The queue has a record only after someone has waited for it. */
@@ -386,7 +462,9 @@ final class WorkerSimulationTest {
     private void checkCommit(TopicPartition partition, long committedOffset) {
       for (long offset = 0; offset < committedOffset; offset++) {
         String key = formatKey(partition.partition(), offset);
-        if (!table.appliedKeys.contains(key) && !deadLetters.contains(key)) {
+        if (!table.appliedKeys.contains(key)
+            && !table.appliedKeys.contains(CHANGED_PREFIX + key)
+            && !deadLetters.contains(key)) {
           throw new AssertionError(
               "seed=%d: offset=%d is committed, but %s is neither saved nor a dead letter"
                   .formatted(seed, committedOffset, key));
@@ -396,7 +474,10 @@ final class WorkerSimulationTest {
 
     private boolean isCommitted() {
       return PARTITIONS.stream()
-          .allMatch(partition -> committedOffsets.getOrDefault(partition, 0L) == RECORD_COUNT);
+          .allMatch(
+              partition ->
+                  committedOffsets.containsKey(partition)
+                      && committedOffsets.get(partition).offset() == logs.get(partition).size());
     }
 
     private static String formatKey(int partition, long offset) {

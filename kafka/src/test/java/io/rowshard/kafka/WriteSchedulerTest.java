@@ -196,7 +196,11 @@ final class WriteSchedulerTest {
   void recordIsSkippedOnlyIfItWasNotApplied(ErrorCode code) {
     FailurePolicy policy =
         new FailurePolicy(
-            true, /* skipsExpired= */ true, /* isTableFromContent= */ true, false, null);
+            true,
+            /* skipsExpired= */ true,
+            /* skipsPremature= */ true,
+            /* isTableFromContent= */ true,
+            null);
 
     assertThat(policy.handleFailure(createRecord(0), createFailure(WriteStatus.UNKNOWN, code)))
         .isTrue();
@@ -210,7 +214,11 @@ final class WriteSchedulerTest {
   void configurationErrorStopsEvenATolerantTask(ErrorCode code) {
     FailurePolicy policy =
         new FailurePolicy(
-            true, /* skipsExpired= */ false, /* isTableFromContent= */ false, false, null);
+            true,
+            /* skipsExpired= */ false,
+            /* skipsPremature= */ true,
+            /* isTableFromContent= */ false,
+            null);
 
     assertThatThrownBy(
             () ->

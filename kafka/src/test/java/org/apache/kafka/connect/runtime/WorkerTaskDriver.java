@@ -1,5 +1,6 @@
 package org.apache.kafka.connect.runtime;
 
+import com.google.common.base.Ascii;
 import com.google.common.reflect.Reflection;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ public final class WorkerTaskDriver {
 
   private final WorkerSinkTask workerTask;
 
-  /** Starts {@code task} with {@code errors.tolerance=all} and a dead-letter queue. */
+  /** Starts {@code task} with a dead-letter queue, and unlimited retries of conversions. */
   public WorkerTaskDriver(
       SinkTask task,
       Map<String, String> settings,
@@ -53,7 +54,11 @@ public final class WorkerTaskDriver {
     var errorMetrics = new ErrorHandlingMetrics(id, metrics);
     var operator =
         new RetryWithToleranceOperator<ConsumerRecord<byte[], byte[]>>(
-            0, 0, ToleranceType.ALL, time, errorMetrics);
+            -1,
+            1,
+            ToleranceType.valueOf(Ascii.toUpperCase(settings.get("errors.tolerance"))),
+            time,
+            errorMetrics);
     var textConverter = new StringConverter();
     textConverter.configure(Map.of(), /* isKey= */ true);
     Function<ClassLoader, LoaderSwap> swapper =
@@ -94,6 +99,11 @@ public final class WorkerTaskDriver {
 
   public void setPaused(boolean isPaused) {
     workerTask.transitionTo(isPaused ? TargetState.PAUSED : TargetState.STARTED);
+  }
+
+  /** Abandons the task, as a worker does after the timeout of its stop. */
+  public void cancelTask() {
+    workerTask.cancel();
   }
 
   /** Commits as a task does after a stop or a failure, and closes the task. */

@@ -6,7 +6,8 @@
 
 **Cause.** The limit moves with the clock, and the servers refuse the marker of a [final rejection](../../design/interfaces/kafka-sink.md#final-rejections) for the same event time. Puts and deletes get no marker.
 
-**Options,** none of which was built. A marker without an event time lasts only one retention, and refuses the corrected resend of an event whose time had the wrong unit.
-A comparison with the Kafka timestamp gives the same result in each replay, but rejects valid records whose Kafka timestamp is old. Stopping the task lets one wrong clock block a partition.
+**Fix.** Such a [premature record](../../design/interfaces/kafka-sink.md#premature-records) stops the task, so it takes effect in its order once it is valid.
 
-**Test.** Expected to fail: `WorkerSimulationTest.recordWithAFutureEventTimeHasNoEffectInAReplay`.
+**Cost.** One such record stops a tolerant task until an operator acts. With `skip.premature=true`, the task skips it, and a replay can apply it as before.
+
+**Test.** `WorkerSimulationTest.recordWithAFutureEventTimeStopsTheTaskAndIsAppliedInOrder`.

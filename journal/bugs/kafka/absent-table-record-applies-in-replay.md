@@ -6,4 +6,8 @@
 
 **Cause.** A rejection is made final by using up its idempotency key, and an absent table has no keys. Stopping the task instead would let one record with a wrong name block its partition.
 
-**Test.** Expected to fail: `WorkerSimulationTest.recordOfAnAbsentTableHasNoEffectInAReplay`.
+**Fix.** Such a [premature record](../../design/interfaces/kafka-sink.md#premature-records) stops the task, so it takes effect in its order once it is valid.
+
+**Cost.** One such record stops a tolerant task until an operator acts. With `skip.premature=true`, the task skips it, and a replay can apply it as before.
+
+**Test.** `WorkerSimulationTest.recordOfAnAbsentTableStopsTheTaskAndIsAppliedInOrder`.
