@@ -8,6 +8,6 @@
 
 **Fix:** An increment's columns are counters in its condition, and a counter permits only `=` and `!=`. Before it compares another column with a number as text, the command reads the cell, and refuses if that is a counter. A signed comparison would need a new operator on the servers.
 
-**Cost:** One read for such a condition. An identity that may not read skips the check.
+**Cost:** One read for such a condition. An identity that may not read skips the check, and the server refuses its condition (`SecuredClusterTest`).
 
 **Tests:** `AmbiguousInputTest.conditionOnACounterComparesNumbersOrIsRefused`.

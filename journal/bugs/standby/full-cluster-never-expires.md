@@ -8,6 +8,6 @@
 
 **Fix.** In a full cluster, a range adopts the cutoff at the primary's mirrored expiry time once that expires the rows of a further run. The primary may have renewed those cells, so the range then refuses reads until its pages have passed that cutoff.
 
-**Cost.** Such a range serves no reads until it has caught up, also if the freed space does not end the full state. The refusal is not stored: if the range changes its owner before it has caught up, a row that the primary has renewed can be absent and later return.
+**Cost.** Such a range serves no reads until it has caught up, also if the freed space does not end the full state. At first the refusal [was not stored](full-standby-hides-renewed-row.md).
 
 **Test.** `StandbyExpiryScenarioTest.fullStandbyDeletesExpiredRunsAndRefusesReadsUntilItHasCaughtUp`.

@@ -8,6 +8,6 @@
 
 **Fix.** The coordinator adds a pause whenever the expiry time is about to pass the servers' own times by over 5 s. If timestamps stood still, the pause spares only the cells of that period.
 
-**Cost.** Those cells expire late by up to that period. Before cluster version 3, or if the slow clocks had passed the expiry time again, earlier cells do too.
+**Cost.** Those cells expire late by up to that period. Before cluster version 3, earlier cells do too.
 
 **Tests.** `ClockFaultRetentionScenarioTest.endOfASetbackAgesOnlyEarlierCells` and `randomClockFaultsDropNothingEarly`.

@@ -8,6 +8,6 @@
 
 **Fix.** The coordinator keeps the servers' last time, and advances it with its monotonic clock.
 
-**Remaining.** That time is not stored, so the return [still ages these cells](../open/setback-ends-while-all-nodes-are-down.md) if the active coordinator also changes while all servers are down.
+**Remaining.** That time is not stored, so a change of the active coordinator needed [another fix](setback-ends-while-all-nodes-are-down.md).
 
 **Test.** `ClockFaultRetentionScenarioTest.endOfASetbackWhileTheServersAreDownKeepsCells`.

@@ -69,7 +69,17 @@ A scenario that restores all directories, and waits a minute, showed the skipped
 | A random jump of the tick in each term | It needs no field, but spends the 36 bits and detects a rollback only by chance. |
 | The terms in `TableInfo` | A heartbeat's tick can overtake the map, and each election would change every streamed table. |
 
-One case remains. If running nodes are copied within a tick, a cursor from the rest of that tick has the same term. It skips no later write, but may reflect one that the copy lacks.
+If running nodes are copied within a tick, a cursor from the rest of that tick has the same term, but may [reflect a write that the copy lacks](../../bugs/operations/rollback-keeps-cursor-of-lost-write.md).
+
+| Option | Assessment |
+|---|---|
+| Expire every cursor of a term's last tick | Readers would fail at each change of the coordinator. |
+| Deliver a change only after the next tick | It adds a second of latency, and streams stop without a coordinator. |
+| Store the highest position that each log's recovery has found | Every range needs a list of such gaps, through moves, splits and merges. |
+| A proof in the cursor: the last change's position and row | It changes the cursor and every client. |
+| **Serve only positions that the range can verify** | Chosen. A client merges spans to their lowest position, which need not be a change of each range. An idle range's position lags by a tick, so such a merge proves that two later ticks exist, and is never checked. |
+
+The check reads one change of any key. It relies on the parts of a split keeping all changes of their shared files.
 
 ## Rules and figures of release 0.3.0
 

@@ -51,9 +51,11 @@ public enum Feature {
   LOSS_TIMES(ClusterVersion.V3),
   /** A standby stops applying changes before its replication is deleted. */
   STANDBY_DELETION(ClusterVersion.V3),
-  /** A standby stores how its primary's expiry time differs from its own. */
+  /** A standby stores how its primary's expiry time and cutoffs differ from its own. */
   SOURCE_LAG(ClusterVersion.V3),
-  /** An expiry pause can exclude the cells from before its start. */
+  /** A term records from which tick on its readers' positions can be verified. */
+  EXACT_POSITIONS(ClusterVersion.V3),
+  /** A setback of the clocks is stored, and its expiry pause excludes the earlier cells. */
   STANDSTILL_PAUSES(ClusterVersion.V3),
   /** A table has a role in a pair of clusters, and a standby's redo records hold pages. */
   REPLICATION(ClusterVersion.V2),

@@ -19,11 +19,14 @@ public interface ChangeSource {
   /** Returns a position that neither a change of the range nor its floor exceeds. */
   long getLastPosition();
 
-  /** Returns a position that the range's rows reflect now, and that each later change exceeds. */
+  /**
+   * Returns a position that the range's rows reflect now, and that each later change exceeds. It is
+   * {@link #getLastPosition} while that is recent, so that the range can later verify a cursor.
+   */
   long getCurrentPosition();
 
-  /** Returns the term ID of {@link #getCurrentPosition}. */
-  long getCurrentTermId();
+  /** Returns the term ID of {@code position}. */
+  long findTermId(long position);
 
   /** Returns whether a memtable or a file has a change. */
   boolean hasChanges();

@@ -218,6 +218,7 @@ final class PageApplication implements StandbySink.Page {
 
   private Status addState(SourceProgress.Builder progress) throws IOException {
     StateMerge merge = requireNonNull(stateMerge);
+    standby.raiseCopyKeyCutoff(times.keyCutoffMillis());
     if (state.engine.features().isEnabled(Feature.LOSS_TIMES)) {
       progress.setMaxEventTimeMillis(
           Math.max(progress.getMaxEventTimeMillis(), page.getState().getMaxEventTimeMillis()));

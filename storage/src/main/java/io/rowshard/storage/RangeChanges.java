@@ -139,13 +139,14 @@ final class RangeChanges implements ChangeSource {
 
   @Override
   public long getCurrentPosition() {
-    return state.engine.positions().getLastPosition();
+    PositionAllocator positions = state.engine.positions();
+    return Math.max(
+        getLastPosition(), positions.getTerms().findIdlePosition(positions.getLastPosition()));
   }
 
   @Override
-  public long getCurrentTermId() {
-    PositionAllocator positions = state.engine.positions();
-    return positions.getTerms().findTermId(positions.getLastPosition());
+  public long findTermId(long position) {
+    return state.engine.positions().getTerms().findTermId(position);
   }
 
   private long getFlushedPosition() {

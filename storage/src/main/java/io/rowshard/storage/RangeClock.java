@@ -138,6 +138,10 @@ final class RangeClock {
     rowCutoffMillis = Math.max(rowCutoffMillis, cutoffMillis);
   }
 
+  long getForcedCutoffMillis() {
+    return forcedCutoffMillis;
+  }
+
   /** See {@link StandbySink#hasUnconfirmedExpiry}. */
   boolean hasUnconfirmedExpiry() {
     return forcedCutoffMillis > findPeerCutoffMillis(table.get());

@@ -8,7 +8,9 @@ import com.google.common.collect.TreeRangeMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.KeyBound;
+import io.rowshard.protocol.cluster.ReplicationRoles;
 import io.rowshard.protocol.proto.ChangePage;
 import io.rowshard.protocol.proto.RangeManifest;
 import io.rowshard.protocol.proto.Replication;
@@ -55,12 +57,18 @@ final class RangeStandby implements StandbySink {
   /** The size of the logged cursor. It is measured from the first page on. */
   private long loggedBytes = UNMEASURED_BYTES;
 
+  /** The newest memtable with a page that precedes the confirmation of a forced expiry. */
+  private @Nullable Memtable confirmingMemtable;
+
   RangeStandby(
-      RangeState state, CellResolver resolver, RangeLoader loader, SourceCursor flushedCursor) {
+      RangeState state, CellResolver resolver, RangeLoader loader, RangeManifest manifest) {
     this.state = state;
     this.resolver = resolver;
     this.loader = loader;
-    this.flushedCursor = flushedCursor;
+    flushedCursor = manifest.getSourceCursor();
+    if (ReplicationRoles.isStandby(state.clock.getTable())) {
+      state.clock.forceCutoff(manifest.getForcedCutoffMillis());
+    }
   }
 
   @Override
@@ -78,8 +86,21 @@ final class RangeStandby implements StandbySink {
     SourceSpans logged = loadCursors(lossNumber).logged;
     return SourceCursor.newBuilder()
         .setScope(logged.getScope())
+        .setCopyKeyCutoffMillis(logged.getCopyKeyCutoffMillis())
         .addAllSpans(listRangeSpans(logged))
         .build();
+  }
+
+  @Override
+  public long getCopyKeyCutoffMillis(int lossNumber) {
+    return loadCursors(lossNumber).logged.getCopyKeyCutoffMillis();
+  }
+
+  /** The next record stores {@code cutoffMillis}. Each step of a copy has one. */
+  void raiseCopyKeyCutoff(long cutoffMillis) {
+    if (state.engine.features().isEnabled(Feature.SOURCE_LAG)) {
+      getCursors().logged.raiseCopyKeyCutoff(cutoffMillis);
+    }
   }
 
   @Override
@@ -157,6 +178,7 @@ final class RangeStandby implements StandbySink {
         replication.hasHandover() && scope.getLossNumber() <= replication.getDrainedLossNumber();
     SourceSpans spans = new SourceSpans();
     spans.setScope(scope);
+    spans.raiseCopyKeyCutoff(logged.getCopyKeyCutoffMillis());
     spans.addSpan(
         SourceSpan.newBuilder()
             .setProgress(isHandoverValid ? handover : SourceSpans.createNewCopy(handover))
@@ -215,6 +237,13 @@ final class RangeStandby implements StandbySink {
         KeyBound.createInterval(span.getStartKey(), span.getEndKey()), cutoffMillis);
     long lowestMillis = Collections.min(rowCutoffs.asMapOfRanges().values());
     if (lowestMillis != UNKNOWN_CUTOFF) {
+      if (hasUnconfirmedExpiry()) {
+        confirmingMemtable =
+            state.getMemtables().stream()
+                .filter(memtable -> memtable.getSourceSpans() != null)
+                .findFirst()
+                .orElse(null);
+      }
       state.clock.setSourceCutoff(getCursors().current.getScope(), lowestMillis);
     }
   }
@@ -248,7 +277,11 @@ final class RangeStandby implements StandbySink {
     RedoRecord record = new RedoRecord();
     record.setPage(
         firstPosition,
-        SourceCursor.newBuilder().setScope(getCursors().logged.getScope()).addSpans(span).build(),
+        SourceCursor.newBuilder()
+            .setScope(getCursors().logged.getScope())
+            .setCopyKeyCutoffMillis(getCursors().logged.getCopyKeyCutoffMillis())
+            .addSpans(span)
+            .build(),
         entries);
     record.writeTo(redo);
     record.applyTo(state.active, state.engine.workspace());
@@ -260,6 +293,9 @@ final class RangeStandby implements StandbySink {
 
   /** Call this as the run of {@code memtable} replaces it. */
   void installFlush(Memtable memtable) {
+    if (memtable == confirmingMemtable) {
+      confirmingMemtable = null;
+    }
     SourceSpans update = memtable.getSourceSpans();
     if (update != null) {
       SourceSpans spans = new SourceSpans();
@@ -272,6 +308,13 @@ final class RangeStandby implements StandbySink {
   void addToManifest(RangeManifest.Builder manifest) {
     SourceCursor.Scope scope = flushedCursor.getScope();
     TableInfo table = state.clock.getTable();
+    // The log may not have committed the pages that confirm the expiry, so only a flush counts.
+    if (ReplicationRoles.isStandby(table)
+        && (hasUnconfirmedExpiry() || confirmingMemtable != null)
+        && state.engine.features().isEnabled(Feature.SOURCE_LAG)) {
+      manifest.setForcedCutoffMillis(
+          Math.max(manifest.getForcedCutoffMillis(), state.clock.getForcedCutoffMillis()));
+    }
     if (table.hasReplication()
         && SourceSpans.hasSameSource(scope, createScope(table.getReplication(), 0))) {
       SourceSpans spans = new SourceSpans();
@@ -279,6 +322,7 @@ final class RangeStandby implements StandbySink {
       manifest.setSourceCursor(
           SourceCursor.newBuilder()
               .setScope(scope)
+              .setCopyKeyCutoffMillis(spans.getCopyKeyCutoffMillis())
               .addAllSpans(CursorLimits.fitSpans(listRangeSpans(spans))));
     }
   }

@@ -21,8 +21,9 @@ public interface StandbySink {
    * What holds for the keys of a complete page.
    *
    * @param rowCutoffMillis the primary's, so no later change depends on a cell below it
+   * @param keyCutoffMillis the primary's, below which a copy omits idempotency keys, or 0
    */
-  record SourceTimes(long watermarkMillis, long rowCutoffMillis) {}
+  record SourceTimes(long watermarkMillis, long rowCutoffMillis, long keyCutoffMillis) {}
 
   /** The remaining records of one page. */
   interface Page extends AutoCloseable {
@@ -61,6 +62,9 @@ public interface StandbySink {
 
   /** Returns the progress of all the range's keys as of its last record. */
   SourceCursor getLoggedCursor(int lossNumber);
+
+  /** Returns {@code copy_key_cutoff_millis} of {@link #getLoggedCursor}. */
+  long getCopyKeyCutoffMillis(int lossNumber);
 
   /** Returns the keys at which the range must split for the size of its cursor, if any. */
   List<ByteString> findCursorSplitKeys();

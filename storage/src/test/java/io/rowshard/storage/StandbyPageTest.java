@@ -354,7 +354,10 @@ class StandbyPageTest {
             .startPage(
                 getSpan(),
                 page,
-                new StandbySink.SourceTimes(/* watermarkMillis= */ 1, /* rowCutoffMillis= */ 0))) {
+                new StandbySink.SourceTimes(
+                    /* watermarkMillis= */ 1,
+                    /* rowCutoffMillis= */ 0,
+                    /* keyCutoffMillis= */ 0))) {
       for (Status status = Status.HAS_MORE; status != Status.FINISHED; ) {
         ByteBuf redo = Unpooled.buffer();
         status = application.applyNext(redo);

@@ -36,22 +36,24 @@ public final class ClockStepPauses {
       long endMillis,
       ExpiryPause scope) {
     for (Table table : List.copyOf(tables)) {
+      TableRecord.Builder record = table.record.toBuilder();
+      StandbyRecord standby = record.getStandby();
+      if (standby.getSourceExpiryLagMillis() != 0 || standby.getSourceTimestampLagMillis() != 0) {
+        // At a promotion, the pauses for the lag would overlap this one.
+        TableInfo info = SourceLag.addLagPauses(table.getInfo(), standby, startMillis);
+        record
+            .setStandby(SourceLag.clearLag(standby, table.getInfo(), info, startMillis))
+            .setTable(info);
+      }
       // Overlapping pauses would lower a cutoff that servers have already applied.
       long tableStartMillis =
-          table.getInfo().getExpiryPausesList().stream()
+          record.getTable().getExpiryPausesList().stream()
               .mapToLong(ExpiryPause::getEndMillis)
               .reduce(TableExpiry.computeTableTimeMillis(table.getInfo(), startMillis), Math::max);
       if (tableStartMillis < endMillis) {
-        TableRecord.Builder record = table.record.toBuilder();
-        StandbyRecord standby = record.getStandby();
-        if (standby.getSourceExpiryLagMillis() != 0) {
-          // At a promotion, the pauses for the lag would overlap this one.
-          TableInfo info = SourceLag.addLagPauses(table.getInfo(), standby, startMillis);
-          record
-              .setStandby(SourceLag.clearLag(standby, table.getInfo(), info, startMillis))
-              .setTable(info);
-        }
         record.getTableBuilder().addExpiryPauses(createPause(scope, tableStartMillis, endMillis));
+      }
+      if (!record.getTable().equals(table.getInfo())) {
         metadata.putTable(record);
       }
     }

@@ -54,6 +54,7 @@ public final class ExpiryTime {
   private final GroupCommitter committer;
   private final ClockMonitor clocks;
   private final Version1CatchUp version1;
+  private final StoredSetback setback;
 
   /** The time of the snapshot that is being created, or {@link Long#MAX_VALUE}. */
   private final LongSupplier snapshotTimeMillis;
@@ -90,6 +91,7 @@ public final class ExpiryTime {
     this.clocks = clocks;
     this.snapshotTimeMillis = snapshotTimeMillis;
     version1 = new Version1CatchUp(loop, metadata);
+    setback = new StoredSetback(metadata);
     committedSteps.add(new Step(metadata.getExpiryTimeMillis(), metadata.getTableChangeVersion()));
     target = new ExtrapolatedTime(loop);
     target.setMillis(metadata.getExpiryTimeMillis());
@@ -132,6 +134,7 @@ public final class ExpiryTime {
     }
     if (!isVersion1()) {
       excludeTimestampLag();
+      setback.recordVote(time, limit.getMillis());
     }
     commitStep(target.getMillis());
     if (target.isSet()) {
@@ -177,11 +180,12 @@ public final class ExpiryTime {
         metadata.getTables().stream()
             .filter(table -> findMinRetentionMillis(table.getInfo()) / LIFETIME_DIVISOR < gapMillis)
             .toList();
-    if (pausedTables.isEmpty()) {
+    if (pausedTables.isEmpty() && metadata.getSetbackMillis() == 0) {
       limit.advanceTo(nowMillis);
     } else {
+      long outageStartMillis = setback.excludeFromGap(nowMillis - gapMillis, nowMillis);
       ClockStepPauses.addPauses(
-          metadata, pausedTables, nowMillis - gapMillis, nowMillis, ClockStepPauses.OUTAGE);
+          metadata, pausedTables, outageStartMillis, nowMillis, ClockStepPauses.OUTAGE);
       crossGap(nowMillis);
     }
   }
@@ -205,15 +209,7 @@ public final class ExpiryTime {
     long timestampMillis = Math.max(serverMillis, metadata.getExpiryTimeMillis());
     long timeMillis = target.getMillis();
     if (serverMillis != 0 && TimeGap.computeLengthMillis(timeMillis, timestampMillis) != 0) {
-      boolean isStandstill =
-          serverMillis < timestampMillis
-              && metadata.getClusterVersion().isEnabled(Feature.STANDSTILL_PAUSES);
-      ClockStepPauses.addPauses(
-          metadata,
-          metadata.getTables(),
-          timestampMillis,
-          timeMillis,
-          ExpiryPause.newBuilder().setStandstill(isStandstill).build());
+      setback.excludeReturn(serverMillis, timeMillis);
     }
   }
 
@@ -276,7 +272,7 @@ public final class ExpiryTime {
     ClockStatus.Builder status =
         clocks.getStatus().toBuilder()
             .setUnconfirmedGapMillis(getGapMillis())
-            .setStoredStepMillis(metadata.getRejectedStepMillis())
+            .setStoredStepMillis(metadata.getStoredStepMillis())
             .setVotedMillis(clocks.findVotedMillis());
     if (isVersion1()) {
       status.setCatchUpMillis(
@@ -318,8 +314,8 @@ public final class ExpiryTime {
    * Moves the expiry time across a gap or a rejected step to {@code timeMillis}, if there is one.
    *
    * <p>The gap adds nothing to the age of idempotency keys, because workers replay their events
-   * after an outage. Timestamps lagged by a rejected step, so that part adds nothing to the age of
-   * cells either, unless {@code discardsStep}.
+   * after an outage. Timestamps lagged by a rejected step or a setback, so that part adds nothing
+   * to the age of cells either, unless {@code discardsStep}.
    */
   void confirmTime(long timeMillis, boolean discardsStep) {
     if (TimeGap.computeLengthMillis(timeMillis, limit.getMillis()) == 0) {
@@ -335,9 +331,13 @@ public final class ExpiryTime {
         currentStepMillis == 0 && metadata.getStepEndExpiryMillis() != 0
             ? metadata.getStepEndExpiryMillis() + timeMillis - startMillis
             : 0;
-    ClockStepPauses.ageSnapshots(metadata, timeMillis - startMillis, stepStartMillis - startMillis);
+    long outageStartMillis =
+        discardsStep ? startMillis : setback.excludeFromGap(startMillis, stepStartMillis);
+    setback.clearSetback();
+    ClockStepPauses.ageSnapshots(
+        metadata, timeMillis - startMillis, stepStartMillis - outageStartMillis);
     ClockStepPauses.addPauses(
-        metadata, metadata.getTables(), startMillis, stepStartMillis, ClockStepPauses.OUTAGE);
+        metadata, metadata.getTables(), outageStartMillis, stepStartMillis, ClockStepPauses.OUTAGE);
     ClockStepPauses.addPauses(
         metadata,
         metadata.getTables(),

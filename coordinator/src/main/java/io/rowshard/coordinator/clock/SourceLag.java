@@ -20,14 +20,27 @@ public final class SourceLag {
    *
    * @param standby the entry that mirrors {@code report}
    * @param expiryTimeMillis of this cluster, when it requested {@code report}
+   * @param timeMillis the cluster time at that request, which is later during a gap
    */
   public static StandbyRecord measureLag(
-      StandbyRecord record, TableInfo standby, ReplicationReport report, long expiryTimeMillis) {
+      StandbyRecord record,
+      TableInfo standby,
+      ReplicationReport report,
+      long expiryTimeMillis,
+      long timeMillis) {
     long lagMillis = TimeGap.computeLengthMillis(expiryTimeMillis, report.getExpiryTimeMillis());
     long timestampLagMillis =
         Math.max(
-            TimeGap.computeLengthMillis(expiryTimeMillis, report.getTimeMillis()),
-            report.getStoredStepMillis());
+            Math.min(
+                lagMillis, TimeGap.computeLengthMillis(expiryTimeMillis, report.getTimeMillis())),
+            Math.min(
+                report.getStoredStepMillis(),
+                TimeGap.computeLengthMillis(
+                    Math.max(timeMillis, expiryTimeMillis), report.getExpiryTimeMillis())));
+    long stepLeadMillis =
+        timestampLagMillis > lagMillis
+            ? Math.max(0, report.getExpiryTimeMillis() + timestampLagMillis - expiryTimeMillis)
+            : 0;
     TableInfo source = report.getTable();
     // The standby mirrors keys_expired_before_millis, which does not advance with the time.
     long sourceCutoffMillis =
@@ -35,7 +48,8 @@ public final class SourceLag {
             source, report.getExpiryTimeMillis(), TableExpiry.getKeyRetentionMillis(source));
     return record.toBuilder()
         .setSourceExpiryLagMillis(lagMillis)
-        .setSourceTimestampLagMillis(Math.min(lagMillis, timestampLagMillis))
+        .setSourceTimestampLagMillis(timestampLagMillis)
+        .setSourceStepLeadMillis(stepLeadMillis)
         .setSourceKeyCutoffLeadMillis(
             sourceCutoffMillis - computeBaseCutoffMillis(standby, expiryTimeMillis))
         .build();
@@ -58,10 +72,18 @@ public final class SourceLag {
    * confirm-time}. Call this when it starts to take writes, at the cluster time {@code nowMillis}.
    */
   public static TableInfo adoptCutoffs(
-      TableInfo standby, StandbyRecord record, long expiryTimeMillis, long nowMillis) {
-    // A copy omits the keys below the primary's cutoff, so their events must stay refused.
+      TableInfo standby,
+      StandbyRecord record,
+      long copyKeyCutoffMillis,
+      long expiryTimeMillis,
+      long nowMillis) {
+    // A copy omits the keys below the primary's cutoff, so their events must stay refused. It may
+    // have followed the last report.
     long keyCutoffMillis =
-        computeBaseCutoffMillis(standby, expiryTimeMillis) + record.getSourceKeyCutoffLeadMillis();
+        Math.max(
+            copyKeyCutoffMillis,
+            computeBaseCutoffMillis(standby, expiryTimeMillis)
+                + record.getSourceKeyCutoffLeadMillis());
     return addLagPauses(standby, record, expiryTimeMillis).toBuilder()
         .setKeysExpiredBeforeMillis(
             Math.max(standby.getKeysExpiredBeforeMillis(), Math.min(keyCutoffMillis, nowMillis)))
@@ -74,6 +96,7 @@ public final class SourceLag {
     return record.toBuilder()
         .clearSourceExpiryLagMillis()
         .clearSourceTimestampLagMillis()
+        .clearSourceStepLeadMillis()
         .setSourceKeyCutoffLeadMillis(
             record.getSourceKeyCutoffLeadMillis()
                 + computeBaseCutoffMillis(before, expiryTimeMillis)
@@ -83,7 +106,8 @@ public final class SourceLag {
 
   /** Excludes the lag from the age of keys, and that of the timestamps from the age of cells. */
   static TableInfo addLagPauses(TableInfo standby, StandbyRecord record, long expiryTimeMillis) {
-    long stepStartMillis = expiryTimeMillis - record.getSourceTimestampLagMillis();
+    long stepEndMillis = expiryTimeMillis + record.getSourceStepLeadMillis();
+    long stepStartMillis = stepEndMillis - record.getSourceTimestampLagMillis();
     ExpiryPause gap =
         ExpiryPause.newBuilder()
             .setClockStep(true)
@@ -95,7 +119,7 @@ public final class SourceLag {
         ExpiryPause.newBuilder()
             .setClockStep(true)
             .setStartMillis(stepStartMillis)
-            .setEndMillis(expiryTimeMillis)
+            .setEndMillis(stepEndMillis)
             .build();
     return ClockStepPauses.insertPauses(standby, List.of(gap, step));
   }

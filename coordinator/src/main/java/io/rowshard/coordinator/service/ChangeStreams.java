@@ -36,6 +36,13 @@ public final class ChangeStreams {
 
   private static void startTickTerm(Metadata metadata, RandomGenerator random) {
     metadata.startTickTerm(random.nextLong() | 1);
+    startExactTicks(metadata);
+  }
+
+  private static void startExactTicks(Metadata metadata) {
+    if (metadata.getClusterVersion().isEnabled(Feature.EXACT_POSITIONS)) {
+      metadata.startExactTicks();
+    }
   }
 
   /** Returns a tick that every later assignment exceeds, also in a later term, or 0. */
@@ -51,6 +58,7 @@ public final class ChangeStreams {
     nextTickNanos = loop.getMonotonicNanos() + TICK_INTERVAL_NANOS;
     if (metadata.getTables().stream().anyMatch(table -> table.getInfo().hasChangeStream())) {
       metadata.advanceTick();
+      startExactTicks(metadata); // The term may precede the finalization.
       long tick = metadata.getTick();
       committer.runAfterCommit(() -> committedTick = tick);
     }

@@ -48,11 +48,15 @@ record ReplicationContext(
   }
 
   /** Returns the entry of {@code table} for the moment at which it starts to take writes. */
-  TableInfo adoptSourceCutoffs(Table table) {
+  TableInfo adoptSourceCutoffs(Table table, long copyKeyCutoffMillis) {
     TableInfo info = table.getInfo();
     return ReplicationRoles.isStandby(info)
         ? SourceLag.adoptCutoffs(
-            info, table.record.getStandby(), metadata.getExpiryTimeMillis(), getTimeMillis())
+            info,
+            table.record.getStandby(),
+            copyKeyCutoffMillis,
+            metadata.getExpiryTimeMillis(),
+            getTimeMillis())
         : info;
   }
 

@@ -372,7 +372,10 @@ final class ReplicationLink {
       }
     }
     metadata.putTable(
-        createRecord(context.adoptSourceCutoffs(table).toBuilder().clearReplication().build())
+        createRecord(
+                context.adoptSourceCutoffs(table, progress.findCopyKeyCutoffMillis()).toBuilder()
+                    .clearReplication()
+                    .build())
             .clearStandby());
     return null;
   }
@@ -474,7 +477,7 @@ final class ReplicationLink {
 
   private void finishPromotion() {
     TableInfo.Builder info =
-        context.adoptSourceCutoffs(table).toBuilder()
+        context.adoptSourceCutoffs(table, progress.findCopyKeyCutoffMillis()).toBuilder()
             .setChangeStream(context.requireStream(table.getInfo()));
     Replication.Builder next =
         info.getReplicationBuilder()
@@ -629,7 +632,7 @@ final class ReplicationLink {
     long watermarkMillis = table.record.getStandby().getWatermarkMillis();
     report.setLagMillis(watermarkMillis == 0 ? 0 : computeLagMillis(watermarkMillis));
     report
-        .setStoredStepMillis(metadata.getRejectedStepMillis())
+        .setStoredStepMillis(metadata.getStoredStepMillis())
         .setWatermarkAgeMillis(computeAgeMillis(watermarkMillis))
         .setLossWindowAgeMillis(computeAgeMillis(getReplication().getLossWindowStartMillis()));
     if (ReplicationRoles.isStandby(table.getInfo())) {

@@ -96,7 +96,8 @@ final class SourceMirror {
       long expiryTimeMillis = metadata.getExpiryTimeMillis() - elapsedMillis;
       metadata.putStandbyRecord(
           table,
-          SourceLag.measureLag(table.record.getStandby(), mirrored, report, expiryTimeMillis));
+          SourceLag.measureLag(
+              table.record.getStandby(), mirrored, report, expiryTimeMillis, request.sendMillis));
     }
     return mirrored;
   }

@@ -6,6 +6,7 @@ import io.rowshard.protocol.proto.PurgeStatus;
 import io.rowshard.protocol.proto.ReplicationReport;
 import io.rowshard.protocol.proto.StandbyRecord;
 import io.rowshard.protocol.proto.TableInfo;
+import io.rowshard.protocol.proto.TableRecord;
 import io.rowshard.protocol.stream.TickTerms;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,13 @@ final class StandbyEvidence {
       standby.setPosition(stored.getPosition()).setTermId(stored.getTermId());
     }
     metadata.putStandbyRecord(table, standby.build());
+    long schemaPosition = info.getReplication().getSchemaPosition();
+    if (schemaPosition != 0 && standby.getPosition() >= schemaPosition) {
+      // The standby can adopt each later schema at once, so its servers may wait for that.
+      TableRecord.Builder record = table.record.toBuilder();
+      record.getTableBuilder().getReplicationBuilder().clearSchemaPosition();
+      metadata.putTable(record);
+    }
   }
 
   private boolean isInHistory(ReplicationReport next) {

@@ -156,6 +156,13 @@ final class StandbyProgress {
         problem);
   }
 
+  /** Returns the highest cutoff below which a copy has omitted idempotency keys, or 0. */
+  long findCopyKeyCutoffMillis() {
+    return answers.values().stream()
+        .mapToLong(answer -> answer.progress.getCopyKeyCutoffMillis())
+        .reduce(0, Math::max);
+  }
+
   /** Returns the last answer with the highest position whose term is known. */
   RangeProgress findFurthestRange() {
     return answers.values().stream()

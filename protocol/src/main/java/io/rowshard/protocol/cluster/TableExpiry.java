@@ -178,10 +178,11 @@ public final class TableExpiry {
       }
       if ((isKey || appliesToCell(pause, cutoffMillis))
           && cutoffMillis < endMillis + pause.getLeadMillis()) {
+        long pausedMillis = cutoffMillis - Math.max(0, endMillis - pause.getStartMillis());
         cutoffMillis =
-            !isKey && pause.getStandstill()
-                ? Math.min(cutoffMillis, pause.getStartMillis())
-                : cutoffMillis - Math.max(0, endMillis - pause.getStartMillis());
+            isKey || pause.getSetbackStartMillis() == 0
+                ? pausedMillis
+                : Math.max(pausedMillis, Math.min(cutoffMillis, pause.getSetbackStartMillis()));
       }
     }
     return cutoffMillis;

@@ -33,6 +33,35 @@ public record TickTerms(List<TickTerm> terms) {
         : Positions.getTickStart(terms.get(count).getFirstTick());
   }
 
+  /**
+   * Returns the highest position up to {@code closedPosition} that a reader may get from a range
+   * without a later change. It lags by a tick, because a copy of the coordinators can have a tick
+   * that a server learns only after its next write.
+   */
+  public long findIdlePosition(long closedPosition) {
+    long tick = Positions.getTick(closedPosition);
+    long previousStart = Positions.getTickStart(Math.max(0, tick - 1));
+    return findTermId(previousStart) == findTermId(closedPosition)
+        ? previousStart
+        : Positions.getTickStart(tick);
+  }
+
+  /**
+   * Returns whether a reader's {@code position} is that of a change, from a tick of which a
+   * rollback may have kept only a part. A rollback starts a new term.
+   */
+  public boolean mayBeRolledBack(long position) {
+    int count = countTermsUpTo(position);
+    if (count == 0 || count == terms.size()) {
+      return false;
+    }
+    long tick = Positions.getTick(position);
+    long firstExactTick = terms.get(count - 1).getFirstExactTick();
+    return position != Positions.getTickStart(tick)
+        && firstExactTick != 0
+        && tick >= Math.max(firstExactTick, terms.get(count).getFirstTick() - 2);
+  }
+
   /** Returns the term of {@code position}, if there is one, and all later terms. */
   public List<TickTerm> listTermsFrom(long position) {
     return terms.subList(Math.max(0, countTermsUpTo(position) - 1), terms.size());

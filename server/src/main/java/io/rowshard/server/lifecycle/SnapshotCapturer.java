@@ -131,6 +131,9 @@ public final class SnapshotCapturer {
           Code.UNAVAILABLE,
           range + " is being copied from its primary, so it may lack rows or idempotency keys");
     }
+    if (range.hasUnconfirmedExpiry()) {
+      throw new RpcException(Code.UNAVAILABLE, range.describeUnavailability());
+    }
     if (flushingRanges.contains(range)) {
       throw new RpcException(Code.UNAVAILABLE, range + " is still flushing an earlier capture");
     }

@@ -31,6 +31,8 @@ public final class RangeProgresses {
     if (upperCursor.getScope().getLossNumber() > merged.getScope().getLossNumber()) {
       merged.setScope(upperCursor.getScope());
     }
+    merged.setCopyKeyCutoffMillis(
+        Math.max(merged.getCopyKeyCutoffMillis(), upperCursor.getCopyKeyCutoffMillis()));
     return merged.addAllSpans(upperCursor.getSpansList()).build();
   }
 
@@ -61,6 +63,8 @@ public final class RangeProgresses {
     RangeProgress.Builder lowest =
         RangeProgress.newBuilder()
             .setRangeId(range.getId())
+            .setCopyKeyCutoffMillis(
+                getSink(range).getCopyKeyCutoffMillis(range.getLossBound().getLossNumber()))
             .setPosition(Long.MAX_VALUE)
             .setWatermarkMillis(Long.MAX_VALUE);
     List<SourceSpan> spans = range.listSourceSpans();

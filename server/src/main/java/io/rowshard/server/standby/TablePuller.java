@@ -288,8 +288,14 @@ final class TablePuller {
                   SILENCE_TIMEOUT_NANOS / 2,
                   CALL_TIMEOUT_NANOS + byteLimit * TIMEOUT_NANOS_PER_BYTE),
           response -> {
+            String missingRule =
+                isCurrent() ? SourceRules.findMissingRule(response, getTable()) : null;
             if (response.getStreamMismatch()) {
               fail("server=" + server.address + " of the primary lacks this replication");
+            } else if (missingRule != null) {
+              fail(
+                  "the standby's coordinator has not copied the %s of server=%s of the primary"
+                      .formatted(missingRule, server.address));
             } else {
               server.problem = "";
               server.limit.recordResponse(
@@ -343,7 +349,8 @@ final class TablePuller {
               ? response.getRowCutoffMillis()
               : TableExpiry.computeRowCutoffMillis(
                   table,
-                  Math.min(watermarkMillis, table.getReplication().getRetentionTimeMillis())));
+                  Math.min(watermarkMillis, table.getReplication().getRetentionTimeMillis())),
+          response.getKeyCutoffMillis());
     }
 
     private void applyPages(ReadChangesResponse response, int firstIndex) {

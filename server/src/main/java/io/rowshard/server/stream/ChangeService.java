@@ -9,7 +9,6 @@ import com.google.common.primitives.Longs;
 import io.rowshard.protocol.KeyBound;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.ReplicationRoles;
-import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.ChangePage;
 import io.rowshard.protocol.proto.ChangePage.Status;
 import io.rowshard.protocol.proto.ChangeSpan;
@@ -38,6 +37,7 @@ import io.rowshard.server.range.Range;
 import io.rowshard.server.range.RangeTable;
 import io.rowshard.server.range.ReplayPriority;
 import io.rowshard.server.standby.RangeProgresses;
+import io.rowshard.server.standby.SourceRules;
 import io.rowshard.server.standby.StandbyService;
 import io.rowshard.server.write.GroupCommitter;
 import io.rowshard.storage.ChangeRead;
@@ -172,6 +172,9 @@ public final class ChangeService {
     /** For each span, its range if that served changes when the position was sampled. */
     private final List<@Nullable Range> sampledRanges = new ArrayList<>();
 
+    /** For each span, the position up to which it is read. */
+    private final long[] endPositions;
+
     private final long byteLimit;
     private long remainingBytes;
     private long pageBytes;
@@ -197,11 +200,11 @@ public final class ChangeService {
       response.setWatermarkMillis(response.getTimeMillis());
       TableInfo table = map.getTable(request.getTableId());
       if (table != null && request.getReplicationId() != 0) {
-        response.setRowCutoffMillis(
-            TableExpiry.computeRowCutoffMillis(table, clock.getExpiryTimeMillis()));
+        SourceRules.addRules(response, table, clock.getExpiryTimeMillis());
       } else if (table != null && ReplicationRoles.hasRole(table, Replication.Role.DRAINING)) {
         response.clearWatermarkMillis();
       }
+      endPositions = new long[request.getSpansCount()];
       for (RangeSpan span : request.getSpansList()) {
         Range range = ranges.find(span.getRangeId());
         if (range != null && servesChanges(range) && ReplicationRoles.isStandby(range.getTable())) {
@@ -210,6 +213,10 @@ public final class ChangeService {
                   response.getWatermarkMillis(),
                   RangeProgresses.describeRange(range).getWatermarkMillis()));
         }
+        endPositions[sampledRanges.size()] =
+            range != null && servesChanges(range) && request.getReplicationId() == 0
+                ? Math.min(closedPosition, StateScans.getReaderPosition(range))
+                : closedPosition;
         sampledRanges.add(range != null && servesChanges(range) ? range : null);
       }
       if (hasCopyPoint(request)) {
@@ -285,7 +292,7 @@ public final class ChangeService {
         CompletableFuture<ChangePage.Builder> page =
             range == null || !servesChanges(range)
                 ? completedFuture(describeUnavailability(span.getRangeId()))
-                : readSpan(range, span).thenCompose(this::addState);
+                : readVerifiedSpan(range, span).thenCompose(this::addState);
         boolean isAsynchronous = !page.isDone();
         CompletableFuture<StatePage> state = states.get(response.getPagesCount());
         loop.observe(
@@ -363,15 +370,46 @@ public final class ChangeService {
       return Math.max(changes.getEarliestPosition(), isLossExpired ? loss.getPosition() : 0);
     }
 
+    /** Copies of running nodes know a tick's term, although they may lack its last changes. */
+    private CompletableFuture<ChangePage.Builder> readVerifiedSpan(Range range, RangeSpan entry) {
+      long position = entry.getSpan().getPosition();
+      ChangeSource changes = requireNonNull(range.getStore().getChanges());
+      if (request.getMode() != Mode.READ
+          || request.getReplicationId() != 0
+          || !positions.getTerms().mayBeRolledBack(position)
+          || position <= Math.max(changes.getFloorPosition(), range.getLossBound().getPosition())) {
+        return readSpan(range, entry);
+      }
+      // The change can be of any key, because the parts of a split share their change files.
+      ChangeRead lastChange =
+          new ChangeRead(
+              ChangeSpan.newBuilder().setPosition(position - 1).build(),
+              position,
+              /* byteLimit= */ 1);
+      lastChange.includeKeys();
+      return changes
+          .readChanges(lastChange)
+          .thenCompose(
+              unused -> {
+                if (!lastChange.isComplete() || !servesChanges(range)) {
+                  return completedFuture(describeUnavailability(range.getId()));
+                }
+                return lastChange.getOutput().isEmpty()
+                    ? completedFuture(createDivergence(range, entry.getSpan()))
+                    : readSpan(range, entry);
+              });
+    }
+
     private CompletableFuture<ChangePage.Builder> readSpan(Range range, RangeSpan entry) {
       ChangeSpan span = entry.getSpan();
+      long latestPosition = endPositions[response.getPagesCount()];
       ChangeSource changes = requireNonNull(range.getStore().getChanges());
       long floorPosition = changes.getFloorPosition();
       long lossPosition = range.getLossBound().getPosition();
       if (request.getMode() != Mode.READ) {
         long position =
             request.getMode() == Mode.SEEK_LATEST
-                ? closedPosition
+                ? latestPosition
                 : findEarliestPosition(range, changes);
         // The floor can be ahead of the committed changes, if a flush and a drop followed the
         // sample.
@@ -404,7 +442,7 @@ public final class ChangeService {
       long endPosition =
           isStandby
               ? Math.min(closedPosition, positions.getTerms().findNextTermStart(span.getPosition()))
-              : closedPosition;
+              : latestPosition;
       ChangeRead read = new ChangeRead(span, endPosition, pageLimit);
       if (isStandby) {
         read.includeKeys();
@@ -417,7 +455,7 @@ public final class ChangeService {
                 recordLag(range, read.getFirstTimestampMillis());
                 return createPage(range, read.getPosition())
                     .setChanges(read.getOutput())
-                    .setComplete(read.isComplete() && endPosition == closedPosition);
+                    .setComplete(read.isComplete() && endPosition == latestPosition);
               });
     }
 
@@ -426,10 +464,7 @@ public final class ChangeService {
       long termId = positions.getTerms().findTermId(position);
       // No owner of the range has served a position above that of its current one.
       if (position > closedPosition || (termId != span.getTermId() && termId != 0)) {
-        return createFailure(
-            Status.DIVERGED,
-            "position=%d with term_id=%016x is not in the history of %s; the cluster was rolled back to, or started from, an older copy of its disks"
-                .formatted(position, span.getTermId(), range));
+        return createDivergence(range, span);
       }
       if (position < floorPosition) {
         return createFailure(
@@ -443,6 +478,13 @@ public final class ChangeService {
               Status.EXPIRED,
               "position=%d precedes the last %d terms of the active coordinator"
                   .formatted(position, TickTerms.MAX_TERM_COUNT));
+    }
+
+    private static ChangePage.Builder createDivergence(Range range, ChangeSpan span) {
+      return createFailure(
+          Status.DIVERGED,
+          "position=%d with term_id=%016x is not in the history of %s; the cluster was rolled back to, or started from, an older copy of its disks"
+              .formatted(span.getPosition(), span.getTermId(), range));
     }
 
     private void recordLag(Range range, long timestampMillis) {

@@ -25,9 +25,16 @@ public final class StateScans {
       return scanner.get();
     }
     ChangeSource changes = requireNonNull(range.getStore().getChanges());
-    long position = changes.getCurrentPosition();
-    long termId = changes.getCurrentTermId();
+    long position = getReaderPosition(range);
+    long termId = changes.findTermId(position);
     return scanner.get().thenApply(page -> page.writeLong(position).writeLong(termId));
+  }
+
+  /** Returns the position of a reader that has all present changes of {@code range}. */
+  static long getReaderPosition(Range range) {
+    return Math.max(
+        requireNonNull(range.getStore().getChanges()).getCurrentPosition(),
+        range.getLossBound().getPosition());
   }
 
   /** Returns whether {@code request} may run. Otherwise this has failed it. */

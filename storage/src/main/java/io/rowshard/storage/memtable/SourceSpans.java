@@ -16,6 +16,16 @@ public final class SourceSpans {
   private final RangeMap<KeyBound, SourceProgress> progressByKeys = TreeRangeMap.create();
   private SourceCursor.Scope scope = SourceCursor.Scope.getDefaultInstance();
 
+  private long copyKeyCutoffMillis;
+
+  public long getCopyKeyCutoffMillis() {
+    return copyKeyCutoffMillis;
+  }
+
+  public void raiseCopyKeyCutoff(long cutoffMillis) {
+    copyKeyCutoffMillis = Math.max(copyKeyCutoffMillis, cutoffMillis);
+  }
+
   public SourceCursor.Scope getScope() {
     return scope;
   }
@@ -46,6 +56,7 @@ public final class SourceSpans {
     if (!newScope.equals(scope)) {
       List<SourceSpan> spans =
           hasSameSource(scope, newScope) ? toCursor().getSpansList() : List.of();
+      copyKeyCutoffMillis = hasSameSource(scope, newScope) ? copyKeyCutoffMillis : 0;
       scope = newScope;
       progressByKeys.clear();
       spans.forEach(
@@ -55,6 +66,7 @@ public final class SourceSpans {
 
   public void addCursor(SourceCursor update) {
     setScope(update.getScope());
+    raiseCopyKeyCutoff(update.getCopyKeyCutoffMillis());
     update.getSpansList().forEach(this::addSpan);
   }
 
@@ -84,6 +96,7 @@ public final class SourceSpans {
   public SourceCursor toCursor() {
     return SourceCursor.newBuilder()
         .setScope(scope)
+        .setCopyKeyCutoffMillis(copyKeyCutoffMillis)
         .addAllSpans(listSpans(ByteString.EMPTY, ByteString.EMPTY))
         .build();
   }

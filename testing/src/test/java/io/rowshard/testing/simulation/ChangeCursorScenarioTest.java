@@ -3,12 +3,11 @@ package io.rowshard.testing.simulation;
 import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.client.Admin;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.ExpiryPolicy;
+import io.rowshard.client.Put;
 import io.rowshard.client.StartPosition;
 import io.rowshard.client.internal.stream.FetchedBatch;
 import io.rowshard.node.http.StatusReport;
@@ -21,8 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cursors at the bounds of a stream's history. Durations are virtual. */
 @ForEachSeed
@@ -86,29 +85,48 @@ class ChangeCursorScenarioTest {
     assertThat(survivor.catchUp().listValues()).containsExactly("kept", "rewritten");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The copies know the term and the tick of the cursor",
-      withExceptions = MultipleFailuresError.class)
-  void rollbackExpiresACursorFromTheTickOfTheCopy() {
+  /** The copies are taken at several moments of a tick, also before the owner has learned it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 400, 900})
+  void rollbackExpiresACursorFromTheTickOfTheCopy(int delayMillis) {
     simulation.await(enableStream(Duration.ofHours(1)));
     ScenarioReader reader = new ScenarioReader(scenario, StartPosition.LATEST).catchUp();
-    long position = reader.cursor.getSpans(0).getPosition();
-    // An idle cursor advances with the tick, so the next tick is then about a second away.
-    while (reader.catchUp().cursor.getSpans(0).getPosition() == position) {
-      simulation.runFor(Duration.ofMillis(10));
-    }
+    ScenarioReader survivor = new ScenarioReader(scenario, StartPosition.LATEST);
+    simulation.runFor(Duration.ofMillis(2_000 + delayMillis));
+    scenario.save(createPut("kept"));
+    survivor.pollOnce(Duration.ofSeconds(1));
     Runnable rollback = scenario.cluster.prepareRollback();
     scenario.save(createPut("lost"));
     reader.pollOnce(Duration.ofSeconds(1));
-    assertThat(reader.listValues()).containsExactly("lost");
+    ScenarioReader copier = new ScenarioReader(scenario, StartPosition.FULL_COPY);
+    copier.pollOnce(Duration.ofSeconds(1));
+    assertThat(reader.listValues()).containsExactly("kept", "lost");
     rollback.run();
+    simulation.await(
+        scenario.addClient("writer", Scenario.DELIVERY_TIMEOUT).write(createPut("rewritten")));
     simulation.runFor(Duration.ofMinutes(1));
-    assertThat(scenario.readText("value")).isEqualTo("first");
 
-    Throwable failure = catchThrowable(reader::catchUp);
+    for (ScenarioReader each : List.of(reader, copier)) {
+      assertThat(each.awaitFailure()).hasMessageContaining("rolled back");
+    }
+    assertThat(survivor.catchUp().listValues()).containsExactly("kept", "rewritten");
+  }
 
-    assertSoftly(softly -> softly.assertThat(String.valueOf(failure)).contains("rolled back"));
+  @Test
+  void cursorFromTheLastTickSurvivesAPowerLossAndASplit() {
+    simulation.await(enableStream(Duration.ofHours(1)));
+    simulation.await(scenario.getAdmin().createTable("other", List.of()));
+    simulation.await(scenario.getAdmin().enableChangeStream("other"));
+    ScenarioReader reader = new ScenarioReader(scenario, StartPosition.LATEST);
+    scenario.save(createPut("before"));
+    scenario.save(new Put("other", Scenario.KEY).add("value", Scenario.KEY));
+    reader.pollOnce(Duration.ofSeconds(1));
+    scenario.cluster.getNodes().forEach(node -> node.getMachine().cutPower());
+    scenario.cluster.getNodes().forEach(Node::start);
+    scenario.save(createPut("after"));
+    simulation.await(scenario.startSplit());
+
+    assertThat(reader.catchUp().listValues()).containsExactly("before", "after");
   }
 
   @Test

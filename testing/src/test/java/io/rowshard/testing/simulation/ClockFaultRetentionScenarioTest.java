@@ -6,6 +6,7 @@ import static io.rowshard.testing.simulation.Scenario.createIncrement;
 import static io.rowshard.testing.simulation.Scenario.createPut;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.client.Increment;
 import io.rowshard.client.Put;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** No fault of all clocks drops a cell, a change or a key within its lifetime by the true time. */
 @ForEachSeed
@@ -143,20 +145,83 @@ final class ClockFaultRetentionScenarioTest {
     verifyRecentValues();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "No setback is stored, so its duration counts as a part of the outage",
-      withExceptions = AssertionError.class)
-  void endOfASetbackWhileAllNodesAreDownKeepsCells() {
-    setTimeToLive(TABLE);
-    simulation.await(admin.enableChangeStream(TABLE, LIFETIME));
-    jumpClocks(STEP.negated());
-    simulation.runFor(LIFETIME);
-    saveValue();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endOfASetbackWhileAllNodesAreDownKeepsCells(boolean restartsDuringTheSetback) {
+    saveValueAfterASetback(STEP);
+    if (restartsDuringTheSetback) {
+      restartNodes(Duration.ZERO);
+    }
     restartNodes(STEP);
     confirmTime();
 
     verifyRecentValues();
+    assertThat(simulation.await(scenario.observer.get(TABLE, KEY))).isEmpty();
+  }
+
+  @Test
+  void stepBeyondTheEndOfASetbackKeepsCells() {
+    saveValueAfterASetback(STEP);
+    jumpClocks(STEP.multipliedBy(2));
+    confirmTime();
+
+    verifyRecentValues();
+  }
+
+  @Test
+  void acceptedGapAtTheEndOfASetbackAgesNoCellEarly() {
+    setTimeToLive(TABLE);
+    simulation.await(admin.enableChangeStream(TABLE, LIFETIME));
+    Duration setback = Duration.ofSeconds(8);
+    jumpClocks(setback.negated());
+    simulation.runFor(setback);
+    saveValue();
+    restartNodes(setback);
+    long writeMillis = writeMillisByValue.get("value 0");
+    simulation.runFor(LIFETIME.minusMillis(getNowMillis() - writeMillis + MARGIN_MILLIS + 1000));
+
+    verifyRecentValues();
+  }
+
+  /** The slow clocks pass the expiry time, so timestamps no longer stand still at their return. */
+  @Test
+  void endOfAShortSetbackAgesEarlierCells() {
+    setTimeToLive(TABLE);
+    simulation.await(admin.enableChangeStream(TABLE, LIFETIME));
+    scenario.save(createPut("before the setback"));
+    simulation.runFor(Duration.ofSeconds(2));
+    Duration setback = LIFETIME.dividedBy(2);
+    jumpClocks(setback.negated());
+    simulation.runFor(LIFETIME);
+    saveValue();
+    jumpClocks(setback);
+
+    assertThat(simulation.await(scenario.observer.get(TABLE, KEY))).isEmpty();
+    simulation.runFor(LIFETIME.minusSeconds(20));
+    verifyRecentValues();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The expiry time stands still until the clocks reach it",
+      withExceptions = MultipleFailuresError.class)
+  void cellExpiresDuringASetback() {
+    saveValueAfterASetback(STEP);
+
+    verifyRecentValues();
+    boolean isPresent = simulation.await(scenario.observer.get(TABLE, KEY)).isPresent();
+    assertSoftly(softly -> softly.assertThat(isPresent).isFalse());
+  }
+
+  /** Saves {@code KEY} before the setback, and a value one time to live later. */
+  private void saveValueAfterASetback(Duration setback) {
+    setTimeToLive(TABLE);
+    simulation.await(admin.enableChangeStream(TABLE, LIFETIME));
+    scenario.save(createPut("before the setback"));
+    simulation.runFor(Duration.ofSeconds(2));
+    jumpClocks(setback.negated());
+    simulation.runFor(LIFETIME);
+    saveValue();
   }
 
   @Test

@@ -97,6 +97,29 @@ final class StandbyClockScenarioTest extends StandbyScenario {
     assertThat(readStandby(KEY)).isEmpty();
   }
 
+  /** Both clusters' clocks are corrected, and only the standby restarts for that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gapOfTheStandbyDoesNotAgeCellsFromARejectedStep(boolean confirmsBeforePromotion) {
+    createStandby();
+    jumpClocks(primary.cluster, OFFSET);
+    restartWithClockOffset(cluster, OFFSET);
+    primary.save(createPut("saved during the step"));
+    long writeMillis = getNowMillis();
+    simulation.runFor(Duration.ofSeconds(5));
+    primary.cluster.getNodes().forEach(Node::kill);
+    if (confirmsBeforePromotion) {
+      confirmTime(admin);
+    }
+    simulation.await(promoteStandby(/* force= */ true));
+    confirmTime(admin);
+
+    simulation.runFor(LIFETIME.minus(MARGIN).minusMillis(getNowMillis() - writeMillis));
+    assertThat(readStandby(KEY)).isPresent();
+    simulation.runFor(MARGIN.multipliedBy(3));
+    assertThat(readStandby(KEY)).isEmpty();
+  }
+
   @Test
   void standbyKeepsItsChangesAfterItConfirmsItsOwnStep() {
     createStandby();
