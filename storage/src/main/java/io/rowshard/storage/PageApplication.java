@@ -17,6 +17,7 @@ import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
 import io.rowshard.storage.entry.Slice;
 import io.rowshard.storage.entry.Version;
+import io.rowshard.storage.entry.VersionCursor;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -53,6 +54,7 @@ final class PageApplication implements StandbySink.Page {
   private @Nullable StateMerge stateMerge;
 
   // The record that is being built.
+  private final RedoRecord record = new RedoRecord();
   private final ByteBuilder entries = new ByteBuilder();
   private int rowCount;
 
@@ -80,6 +82,7 @@ final class PageApplication implements StandbySink.Page {
     }
     standby.checkCursorSize();
     state.clock.raiseHighestSourceCutoff(times.rowCutoffMillis());
+    record.releaseMemory();
     entries.clear();
     rowCount = 0;
     SourceProgress.Builder progress = span.getProgress().toBuilder();
@@ -97,7 +100,7 @@ final class PageApplication implements StandbySink.Page {
     if (entries.getLength() > 0
         || (status == Status.FINISHED
             && !standby.hasEquivalentRecord(span, page.getMinPosition()))) {
-      standby.addRecord(span, entries.slice(0, new Slice()), rowCount, redo);
+      standby.addRecord(record, span, entries.slice(0, new Slice()), rowCount, redo);
     } else {
       standby.setCurrent(span);
     }
@@ -157,6 +160,7 @@ final class PageApplication implements StandbySink.Page {
         return null;
       }
       version = resolved.slice(0, new Slice());
+      markCopiedBases(change.getVersion(), version);
     }
     if (!version.isEmpty()) {
       addEntry(key, version);
@@ -166,6 +170,18 @@ final class PageApplication implements StandbySink.Page {
       addEntry(keyEntry.getKey(), keyEntry.getValue());
     }
     return null;
+  }
+
+  /** Keeps the suffixes of {@code original} in the standby's own stream. */
+  private void markCopiedBases(Slice original, Slice resolved) {
+    VersionCursor resolvedCell = new VersionCursor().wrap(resolved);
+    for (VersionCursor cell = new VersionCursor().wrap(original);
+        cell.next() && resolvedCell.next(); ) {
+      int baseLength = resolvedCell.getValueLength() - cell.getValueLength();
+      if (baseLength > 0) {
+        record.markCopiedBase(rowCount, new Slice().wrap(cell.getName()), baseLength);
+      }
+    }
   }
 
   private void checkChange(EncodedChange next, long previousPosition) throws IOException {

@@ -46,6 +46,13 @@ final class RangeChanges implements ChangeSource {
    */
   private static final double RETENTION_MARGIN_SHARE = 1.0 / 8;
 
+  /**
+   * While the cluster stays full, the retention of a range's last file halves in each such time.
+   */
+  private static final long RETENTION_HALVING_NANOS = SECONDS.toNanos(3);
+
+  private static final long NOT_FULL = Long.MAX_VALUE;
+
   private final RangeState state;
   private final ChangeFiles changeFiles;
   private final ChangeFileCompactor compactor;
@@ -64,6 +71,9 @@ final class RangeChanges implements ChangeSource {
 
   private long purgeDeadlineNanos;
   private long purgeDueNanos;
+
+  /** Since when the cluster has been full while the range had files, or {@link #NOT_FULL}. */
+  private long fullSinceNanos = NOT_FULL;
 
   RangeChanges(
       RangeState state,
@@ -294,6 +304,9 @@ final class RangeChanges implements ChangeSource {
 
   private void setFiles(List<ChangeFile> newFiles) {
     files = newFiles;
+    if (files.isEmpty()) {
+      fullSinceNanos = NOT_FULL; // Such a range gets no maintenance, and misses the shortage's end.
+    }
     compactor.handleFilesChange();
     onFilesChanged.run();
   }
@@ -301,7 +314,7 @@ final class RangeChanges implements ChangeSource {
   /** Drops the files that have expired or been purged, and some more if the disks are full. */
   void dropObsoleteFiles() {
     limitFileTimes();
-    int count = state.runContext.files().isClusterFull() ? files.size() / 2 : 0;
+    int count = countFilesForSpace();
     while (count < files.size() && isObsolete(files.get(count))) {
       count++;
     }
@@ -309,6 +322,23 @@ final class RangeChanges implements ChangeSource {
       floorPosition = files.get(count - 1).lastPosition();
       setFiles(List.copyOf(files.subList(count, files.size())));
     }
+  }
+
+  /**
+   * Returns how many files a full cluster drops now. The last one goes by its age, so that the
+   * oldest changes of all ranges go first, and a brief shortage keeps the newest.
+   */
+  private int countFilesForSpace() {
+    if (!state.runContext.files().isClusterFull()) {
+      fullSinceNanos = NOT_FULL;
+      return 0;
+    }
+    long nowNanos = state.engine.loop().getMonotonicNanos();
+    fullSinceNanos = Math.min(fullSinceNanos, nowNanos);
+    long halvingCount =
+        Math.min(Long.SIZE - 1, (nowNanos - fullSinceNanos) / RETENTION_HALVING_NANOS);
+    long ageMillis = state.clock.getTable().getChangeStream().getRetentionMillis() >> halvingCount;
+    return files.size() == 1 && isOlderThan(files.get(0), ageMillis) ? 1 : files.size() / 2;
   }
 
   /** A file from a period of wrong clocks would otherwise stay until their time. */

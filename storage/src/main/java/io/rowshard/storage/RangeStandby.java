@@ -265,7 +265,7 @@ final class RangeStandby implements StandbySink {
   }
 
   /** Applies the framed {@code entries}, which advance the keys of {@code span} to its progress. */
-  void addRecord(SourceSpan span, Slice entries, int rowCount, ByteBuf redo) {
+  void addRecord(RedoRecord record, SourceSpan span, Slice entries, int rowCount, ByteBuf redo) {
     long firstPosition = 0;
     // A copy's record needs a position for the change floor, also if it has no row.
     int positionCount = Math.max(rowCount, CopyPoints.mayCopyRows(span.getProgress()) ? 1 : 0);
@@ -274,7 +274,6 @@ final class RangeStandby implements StandbySink {
       IntStream.range(0, positionCount)
           .forEach(index -> state.engine.positions().allocatePosition());
     }
-    RedoRecord record = new RedoRecord();
     record.setPage(
         firstPosition,
         SourceCursor.newBuilder()

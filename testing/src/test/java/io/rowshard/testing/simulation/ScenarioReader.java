@@ -44,6 +44,15 @@ final class ScenarioReader {
     cursor = simulation.await(streams.createCursor(TABLE, start));
   }
 
+  /** Reads the standby's own stream. */
+  ScenarioReader(StandbyScenario sites, StartPosition start) {
+    simulation = sites.simulation;
+    String host = "consumer-" + simulation.getMachines().size();
+    streams = sites.cluster.addDefaultClient(host).getStreams();
+    machine = simulation.findMachine(host);
+    cursor = simulation.await(streams.createCursor(TABLE, start));
+  }
+
   /** Commits one batch of a new reader, as a consumer does that restarts from its stored cursor. */
   @CanIgnoreReturnValue
   FetchedBatch pollOnce(Duration timeout) {

@@ -9,6 +9,7 @@ import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rowshard.client.Append;
+import io.rowshard.client.CellChange;
 import io.rowshard.client.Change;
 import io.rowshard.client.Condition;
 import io.rowshard.client.Delete;
@@ -159,6 +160,29 @@ class StandbyScenarioTest extends StandbyScenario {
         .singleElement()
         .extracting(Change::getPosition)
         .isEqualTo(reader.changes.get(0).getPosition());
+  }
+
+  @Test
+  void standbysOwnStreamHasOnlyTheSuffixOfAnAppendToAFlushedCell() {
+    primary.save(createAppend("base"));
+    createStandby();
+    awaitWatermark();
+    simulation.await(admin.enableChangeStream(TABLE, Duration.ofHours(1)));
+    ScenarioReader reader = new ScenarioReader(this, StartPosition.LATEST);
+    primary.flushTable();
+    simulation.await(admin.flushTable(TABLE));
+
+    primary.save(createAppend("suffix"));
+    awaitWatermark();
+
+    assertThat(reader.catchUp().changes)
+        .flatMap(Change::getCells)
+        .singleElement()
+        .satisfies(
+            cell -> {
+              assertThat(cell.type()).isEqualTo(CellChange.Type.SUFFIX);
+              assertThat(cell.value()).asString().contains("suffix").doesNotContain("base");
+            });
   }
 
   @Test

@@ -157,9 +157,6 @@ final class StreamIsolationScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A full cluster drops half of a range's change files, rounded down",
-      withExceptions = MultipleFailuresError.class)
   void fullClusterDropsARangesOnlyChangeFile() {
     startStream(new Scenario(1, Collections.nCopies(3, ""), 64 << 20), createKeys(1));
     for (int round = 0; round < 14; round++) {
@@ -174,10 +171,11 @@ final class StreamIsolationScenarioTest {
       // A tenth of such a disk is its reserve.
       disk.setCapacityBytes(disk.getUsedBytes() * 100 / 99);
     }
-    simulation.runFor(ofSeconds(50));
+    simulation.runFor(ofSeconds(15));
+    assertThat(listChangeFiles()).as("files after a brief shortage").hasSize(1);
+    simulation.runFor(ofSeconds(35));
 
-    steps.assertAllSucceedSoftly(
-        List.of(scenario.client.write(Scenario.createPut("later"))), "the cluster is full");
+    scenario.save(Scenario.createPut("later"));
   }
 
   @ParameterizedTest
