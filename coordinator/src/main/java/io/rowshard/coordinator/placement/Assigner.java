@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.CoordinatorMetrics;
 import io.rowshard.coordinator.health.Quartiles;
-import io.rowshard.coordinator.metadata.Log;
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Range;
 import io.rowshard.coordinator.metadata.Server;
@@ -118,9 +117,9 @@ public final class Assigner {
 
   /**
    * Closes a server's log, if it has one, and opens another that takes over its ranges. Those that
-   * it never opened go back to their last owner if that has returned, so that both share the
-   * recovery. Any further excess goes to the servers with the fewest ranges, because a new process
-   * cannot catch up on a backlog at twice the mean load.
+   * it has not flushed go back to an earlier owner if that has returned, because it reads its log
+   * from its own disk. Any further excess goes to the servers with the fewest ranges, because a new
+   * process cannot catch up on a backlog at twice the mean load.
    */
   public void replaceLog(Server server, long registrationToken) {
     replaceLog(server, registrationToken, /* sharesExcess= */ true);
@@ -136,10 +135,14 @@ public final class Assigner {
     Queue<Range> remainingRanges = new ArrayDeque<>();
     for (Range range : ranges) {
       RangeRecord record = range.decodeRecord();
-      Server owner = findLastOwner(record);
-      if (owner != null
-          && canTakeOver(owner, server)
-          && owner.getPlannedRangeCount() < ranges.size()) {
+      Server owner =
+          streamUnflushedOwners(record)
+              .takeWhile(each -> each != server)
+              .filter(
+                  each -> canTakeOver(each, server) && each.getPlannedRangeCount() < ranges.size())
+              .findFirst()
+              .orElse(null);
+      if (owner != null) {
         assignRecovery(range, record, owner);
       } else {
         remainingRanges.add(range);
@@ -188,16 +191,21 @@ public final class Assigner {
             ? metadata.getServers().stream().filter(each -> !each.isLeaving())
             : server.getRanges().stream()
                 .filter(range -> !range.isOpen())
-                .map(range -> findLastOwner(range.decodeRecord()));
+                .flatMap(range -> streamUnflushedOwners(range.decodeRecord()));
     return owners
-        .filter(owner -> owner != null && owner.log == null)
+        .filter(owner -> owner.log == null)
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  /** Returns the server that last opened the range, unless it has released it. */
-  private @Nullable Server findLastOwner(RangeRecord record) {
-    Log dataLog = metadata.getLog(record.getDataLogId());
-    return dataLog == null ? null : dataLog.server;
+  /**
+   * Returns the servers that have opened the range since its last flush or release, oldest first.
+   * The first has served it longest, and so has most of its records.
+   */
+  private Stream<Server> streamUnflushedOwners(RangeRecord record) {
+    return Stream.of(record.getManifest().getUnflushedReplay().getLogId(), record.getDataLogId())
+        .map(metadata::getLog)
+        .filter(Objects::nonNull)
+        .map(log -> log.server);
   }
 
   /** Closes a server's log. Its ranges wait in a log without a writer, until it registers. */

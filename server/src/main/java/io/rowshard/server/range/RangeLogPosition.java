@@ -46,6 +46,14 @@ public final class RangeLogPosition {
     return 1L << hash;
   }
 
+  /**
+   * Notes that the range has no record up to {@code committedLsn}, because it is assigned later. A
+   * recovery before its first flush then skips that part of the log.
+   */
+  public void startAfter(long committedLsn) {
+    flushedLsn = committedLsn;
+  }
+
   /** Notes a record of {@code length} bytes, {@code logOffset} bytes from the start of the log. */
   public void addRecord(long lsn, long logOffset, int length, long rowMask) {
     addMemtableBytes(lsn, logOffset, length);
@@ -128,7 +136,7 @@ public final class RangeLogPosition {
   }
 
   public void onFlush(long lsn) {
-    flushedLsn = lsn;
+    flushedLsn = Math.max(flushedLsn, lsn); // lsn=0 if the range has logged no record.
     hasCopiedRecords = false;
     unflushedReplay = null;
   }

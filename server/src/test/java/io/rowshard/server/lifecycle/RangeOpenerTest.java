@@ -137,14 +137,21 @@ final class RangeOpenerTest {
     logOpenCount++;
     return log.getLogId() == BLOCKED_LOG_ID
         ? new CompletableFuture<>()
-        : CompletableFuture.completedFuture(new FakeFencedLog());
+        : CompletableFuture.completedFuture(new FakeFencedLog(flushedLsn));
   }
 
   /** A read of a prefix returns one record, and ends at group {@link #PART_COUNT}. */
   private final class FakeFencedLog implements FencedLog {
+    private final long flushedLsn;
+
+    FakeFencedLog(long flushedLsn) {
+      this.flushedLsn = flushedLsn;
+    }
+
     @Override
     public CompletableFuture<List<Records>> readRecords(
         List<ReplayFilter> filters, LongPredicate reserver) {
+      assertThat(filters).allMatch(filter -> filter.flushedLsn() >= flushedLsn);
       return RangeOpenerTest.this.readRecords(filters, reserver);
     }
 
@@ -607,6 +614,44 @@ final class RangeOpenerTest {
 
     recoverRanges(2);
     assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(1L, 2L));
+  }
+
+  /** Recovers a range whose chain has log 9 above {@code flushedLsn}, and then another log. */
+  private Range recoverChain(long rangeId, long flushedLsn, int laterLogId) {
+    RangeRecord.Builder record = createRange(rangeId).getRecord().toBuilder();
+    record.getManifestBuilder().setFlushedLsn(flushedLsn);
+    record.addPendingLogsBuilder().setLogId(laterLogId);
+    Range range = new Range(record.build(), new ClusterMap());
+    opener.recover(
+        List.of(range),
+        List.of(
+            LogInfo.newBuilder().setLogId(9).build(),
+            LogInfo.newBuilder().setLogId(laterLogId).build()),
+        1);
+    return range;
+  }
+
+  @Test
+  void chainsShareTheReadOfTheirFirstLog() {
+    memory.setLentBytes(-10L * LIMIT_BYTES);
+    recoverChain(1, /* flushedLsn= */ 5, /* laterLogId= */ 10);
+    recoverChain(2, /* flushedLsn= */ 0, /* laterLogId= */ 11);
+    Range failing = recoverChain(3, /* flushedLsn= */ 5, /* laterLogId= */ 12);
+    recoverChain(4, /* flushedLsn= */ 5, BLOCKED_LOG_ID);
+    runTasks();
+    assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(1L), List.of(2L), List.of(3L));
+
+    reads.remove().complete();
+    reads.remove().complete();
+    reads.remove().result.completeExceptionally(new IOException("no evidence"));
+    assertThat(failing.describeUnavailability()).contains("log 12: no evidence");
+    runTasks();
+    assertThat(reads).map(LogRead::rangeIds).containsExactly(List.of(1L, 2L));
+
+    completeRead();
+    assertThat(reads).as("the retry").map(LogRead::rangeIds).containsExactly(List.of(3L));
+    completeReplayAndFlush();
+    assertThat(recoveredRanges).map(Range::getId).containsExactlyInAnyOrder(1L, 2L);
   }
 
   @Test

@@ -51,6 +51,10 @@ enum InjectedBug {
   REPLAY_NOT_DIRTY,
   REPLAY_NEVER_FLUSHED,
   TAIL_COPY_RELEASED,
+  /** A recovery skips the groups before the range's open, instead of before its assignment. */
+  LOG_POSITION_STARTS_AT_OPEN,
+  /** A chain's logs are replayed in the order of their reads, which end with the first log. */
+  CHAIN_REPLAYED_IN_READ_ORDER,
   CAPPED_LOG_NEEDS_EVIDENCE,
   FILE_IN_ONE_RACK,
   MISPLACED_FILES_NOT_REPORTED,
@@ -152,6 +156,13 @@ enum InjectedBug {
                   "server.range.RangeLogPosition",
                   "onManifestCommit",
                   "if (unflushedReplay != null) return;"));
+      case LOG_POSITION_STARTS_AT_OPEN ->
+          List.of(
+              createRewrite(),
+              prependCode(
+                  "server.range.RangeLogPosition",
+                  "coverRecords",
+                  "if (maxRowBytes.isEmpty()) return;"));
       case CHANGES_SERVED_AFTER_RELEASE ->
           List.of(
               createRewrite(),
@@ -266,6 +277,17 @@ enum InjectedBug {
           replaceBody("server.lifecycle.ReplayFlusher", "requestFlushes", "{}");
       case TAIL_COPY_RELEASED ->
           prependCode("server.range.RangeLogPosition", "addReplay", "$2 = $2 + 1L;");
+      case LOG_POSITION_STARTS_AT_OPEN ->
+          prependCode(
+              "server.lifecycle.RangeHost",
+              "commitOpen",
+              "$1.getLogPosition().startAfter(groups.getCommittedLsn());");
+      case CHAIN_REPLAYED_IN_READ_ORDER ->
+          replaceUses(
+              "server.lifecycle.ReplayQueue$Batch",
+              "joinRecords",
+              "values",
+              "$_ = ((java.util.TreeMap) $0).descendingMap().values();");
       case CAPPED_LOG_NEEDS_EVIDENCE ->
           replaceBody("segment.recovery.LogRecovery", "hasKnownEnd", "return false;");
       case FILE_IN_ONE_RACK ->

@@ -151,7 +151,7 @@ final class InjectedBugTest {
               replay, "idleRangeFlushesItsReplayAndReleasesTheClosedLog", "the closed log");
       case MERGE_CUTS_CHAIN -> new ScenarioTest(replay, "manifestOfARepairKeepsTheReplay");
       case TAIL_NOT_CAPPED -> new ScenarioTest(replay, "tailOfAClosedSessionIsReplayedOnce");
-      case TAIL_IN_LOG_ORDER ->
+      case TAIL_IN_LOG_ORDER, CHAIN_REPLAYED_IN_READ_ORDER, LOG_POSITION_STARTS_AT_OPEN ->
           new ScenarioTest(replay, "pendingPutStaysNewerThanTheTailThatIsCopiedAfterIt");
       case TAIL_COPY_RELEASED -> new ScenarioTest(replay, "logKeepsTheCopyWhileOtherRangesFlush");
       case CAPPED_LOG_NEEDS_EVIDENCE ->
