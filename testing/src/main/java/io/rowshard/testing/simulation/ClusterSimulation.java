@@ -148,6 +148,7 @@ public final class ClusterSimulation {
     operator.pollStatus();
     runFaultyLoad();
     verifyLiveness();
+    boolean mayHaveGap = cluster.hasRestartedAllServers();
     streams.stopConsumers();
     if (streams.hasConsumers() && choices.isChosen(0.6)) {
       streams.verifyStreams(getRequestRecoveryTimeout());
@@ -177,8 +178,10 @@ public final class ClusterSimulation {
     if (cluster.isEnabled(Feature.TIME_CONFIRMATION) && choices.isChosen(0.1)) {
       restartAfterLongOutage();
     }
-    if (!faults.getClockFaults().wereMostClocksCorrect()) {
-      // A restart after a rejected step leaves a gap. Without either, none may need a confirmation.
+    if (mayHaveGap || !faults.getClockFaults().wereMostClocksCorrect()) {
+      // A restart after a rejected step leaves a gap, and so does an outage above 5 s beside a
+      // short
+      // time to live. The final power loss is shorter, and must need no confirmation.
       cluster.waitUntilAbsent(operator::confirmTime, RECOVERY_TIMEOUT);
     }
     if (choices.isChosen(losesShards ? 0.6 : 0.3)) {

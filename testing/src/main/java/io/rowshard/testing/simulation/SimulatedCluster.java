@@ -72,6 +72,7 @@ final class SimulatedCluster {
   private final Map<String, StartedServer> startedServersByHost = new HashMap<>();
   private final List<Counter> invalidCommitCounters = new ArrayList<>();
   private Duration timeSlice = Duration.ZERO;
+  private boolean hasRestartedAllServers;
   private BiConsumer<SimulatedMachine, Operation> diskListener = (machine, operation) -> {};
 
   /** Starts the coordinators. */
@@ -130,19 +131,29 @@ final class SimulatedCluster {
         servers,
         machine,
         machineName,
-        (process, registry) ->
-            startedServersByHost.put(
-                machine.getHost(),
-                new StartedServer(
-                    process,
-                    StorageServer.start(
-                        config,
-                        process,
-                        process.getNetwork(),
-                        process,
-                        process.getNetwork(),
-                        process.getDisk(),
-                        registry))));
+        (process, registry) -> {
+          hasRestartedAllServers |=
+              startedServersByHost.containsKey(machine.getHost())
+                  && startedServersByHost.values().stream()
+                      .noneMatch(server -> server.process().isAlive());
+          startedServersByHost.put(
+              machine.getHost(),
+              new StartedServer(
+                  process,
+                  StorageServer.start(
+                      config,
+                      process,
+                      process.getNetwork(),
+                      process,
+                      process.getNetwork(),
+                      process.getDisk(),
+                      registry)));
+        });
+  }
+
+  /** Returns whether a server has restarted while none ran, so that none has measured the time. */
+  boolean hasRestartedAllServers() {
+    return hasRestartedAllServers;
   }
 
   /** Returns the machines of the servers in the rack of {@code server}, including its own. */
@@ -268,6 +279,7 @@ final class SimulatedCluster {
     }
     store.erase();
     metadata = new CommittedMetadata();
+    startedServersByHost.clear();
     getNodes().forEach(Node::start);
   }
 
