@@ -1,5 +1,6 @@
 package io.rowshard.runtime;
 
+import io.rowshard.runtime.ChainValidator.Usage;
 import io.rowshard.runtime.PeerIdentity.Role;
 import java.net.Socket;
 import java.security.cert.CertificateException;
@@ -27,8 +28,7 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    chainValidator.get().createTrustManager(chain).checkClientTrusted(chain, authType);
-    checkRole(chain[0], minimumCallerRole);
+    checkRole(chainValidator.get().validateChain(chain, authType, Usage.CLIENT), minimumCallerRole);
   }
 
   @Override
@@ -46,8 +46,7 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    chainValidator.get().createTrustManager(chain).checkServerTrusted(chain, authType);
-    checkRole(chain[0], Role.NODE);
+    checkRole(chainValidator.get().validateChain(chain, authType, Usage.SERVER), Role.NODE);
   }
 
   @Override
@@ -64,12 +63,11 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
 
   @Override
   public X509Certificate[] getAcceptedIssuers() {
-    return chainValidator.get().authorities().toArray(X509Certificate[]::new);
+    return chainValidator.get().getAuthorities().toArray(X509Certificate[]::new);
   }
 
-  private static void checkRole(X509Certificate certificate, @Nullable Role required)
+  private static void checkRole(PeerIdentity identity, @Nullable Role required)
       throws CertificateException {
-    PeerIdentity identity = TlsCredentials.parseIdentity(certificate);
     if (required != null && !identity.role().includes(required)) {
       throw new CertificateException(
           "role %s is required, but certificate '%s' has role %s"

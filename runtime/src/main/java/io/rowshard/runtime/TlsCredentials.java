@@ -147,7 +147,7 @@ public final class TlsCredentials {
     try {
       X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
       // A resumed session skips the trust manager.
-      certificate.checkValidity(ChainValidator.selectValidationDate(certificate));
+      certificate.checkValidity(ChainValidator.selectValidationDate(Instant.now(), certificate));
       return parseIdentity(certificate);
     } catch (CertificateException e) {
       throw new SSLException(e.getMessage(), e);

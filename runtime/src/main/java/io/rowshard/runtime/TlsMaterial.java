@@ -3,9 +3,11 @@ package io.rowshard.runtime;
 import static io.rowshard.runtime.TlsCredentials.PROTOCOL;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Lists;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -20,7 +22,7 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Collections;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the files of {@link TlsCredentials}. */
 final class TlsMaterial {
+  /** A node issues no stateless tickets, so the JDK would cache a session for each HTTP probe. */
+  private static final int MAX_CACHED_SESSION_COUNT = 64;
+
   private final List<X509Certificate> authorities;
   private final Instant expiry;
 
@@ -54,9 +59,7 @@ final class TlsMaterial {
       throws GeneralSecurityException, IOException {
     this.authorities = authorities;
     this.chain = chain;
-    expiry =
-        Collections.min(
-            Lists.transform(chain, certificate -> certificate.getNotAfter().toInstant()));
+    expiry = ChainValidator.computeExpiry(chain);
     this.key = key;
     identity = TlsCredentials.parseIdentity(chain.get(0));
 
@@ -66,7 +69,7 @@ final class TlsMaterial {
     keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
     keyManagers.init(keys, new char[0]);
 
-    chainValidator = new ChainValidator(authorities);
+    chainValidator = new ChainValidator(authorities, InstantSource.system());
   }
 
   /** An in-memory store. Unlike PKCS #12, this type runs no slow password derivation. */
@@ -145,6 +148,7 @@ final class TlsMaterial {
       SSLContext context = SSLContext.getInstance(PROTOCOL);
       TrustManager[] trustManagers = {getTrustManager(minimumCallerRole)};
       context.init(keyManagers.getKeyManagers(), trustManagers, null);
+      context.getServerSessionContext().setSessionCacheSize(MAX_CACHED_SESSION_COUNT);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK does not support " + PROTOCOL, e);
@@ -161,17 +165,32 @@ final class TlsMaterial {
 
   private SslContext createClientContext() {
     return buildContext(
-        SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
+        SslContextBuilder.forClient()
+            .keyManager(createKeyCache())
+            .endpointIdentificationAlgorithm(null));
   }
 
   private SslContext createServerContext() {
-    return buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
+    return buildContext(
+        SslContextBuilder.forServer(createKeyCache()).clientAuth(ClientAuth.REQUIRE));
+  }
+
+  /** Given the key itself, Netty would encrypt and decrypt it in a PKCS #12 store. */
+  private KeyManagerFactory createKeyCache() {
+    return new OpenSslCachingX509KeyManagerFactory(keyManagers);
   }
 
   /** Netty uses BoringSSL where its library loads, and the JDK's implementation elsewhere. */
   private SslContext buildContext(SslContextBuilder builder) {
     try {
-      return builder.protocols(PROTOCOL).trustManager(getTrustManager(null)).build();
+      // Compressing a certificate costs more than signing the handshake, and saves no packet.
+      return builder
+          .protocols(PROTOCOL)
+          .trustManager(getTrustManager(null))
+          .option(
+              OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+              OpenSslCertificateCompressionConfig.newBuilder().build())
+          .build();
     } catch (SSLException e) {
       throw new IllegalStateException("cannot use certificate '" + identity.name() + "'", e);
     }
