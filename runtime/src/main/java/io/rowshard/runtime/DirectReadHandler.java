@@ -1,6 +1,7 @@
 package io.rowshard.runtime;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -11,6 +12,7 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets each {@link NettyConnection} read a small input itself, through its {@link DirectSocket}.
@@ -30,12 +32,16 @@ final class DirectReadHandler implements IoHandler {
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
     if (handle instanceof EpollIoHandle epollHandle
-        && handle instanceof Channel.Unsafe channelHandle
-        && channelHandle.voidPromise().channel().pipeline().last()
-            instanceof NettyConnection connection) {
+        && findLastHandler(handle) instanceof NettyConnection connection) {
       return transport.register(new SocketHandle(epollHandle, connection));
     }
     return transport.register(handle);
+  }
+
+  private static @Nullable ChannelHandler findLastHandler(IoHandle handle) {
+    return handle instanceof Channel.Unsafe channelHandle
+        ? channelHandle.voidPromise().channel().pipeline().last()
+        : null;
   }
 
   @Override
@@ -70,7 +76,7 @@ final class DirectReadHandler implements IoHandler {
 
   private final class SocketHandle implements EpollIoHandle {
     private final EpollIoHandle channelHandle;
-    private final NettyConnection connection;
+    private NettyConnection connection;
 
     SocketHandle(EpollIoHandle channelHandle, NettyConnection connection) {
       this.channelHandle = channelHandle;
@@ -79,6 +85,10 @@ final class DirectReadHandler implements IoHandler {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
+      if (connection.isClosed()
+          && findLastHandler(channelHandle) instanceof NettyConnection successor) {
+        connection = successor; // See AbandonedHandshakes.
+      }
       if (!((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN)
           || isReceiverFull.getAsBoolean()
           || !connection.tryReceiveDirectly()) {

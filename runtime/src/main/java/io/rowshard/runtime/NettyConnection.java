@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   /** Creates the handler of an accepted connection when it opens; null for an outbound one. */
   private final @Nullable Function<Connection, Handler> acceptor;
 
+  /** Returns whether it has taken the channel. */
+  private Predicate<Channel> channelRecipient = unused -> false;
+
   /** Null when no event may be delivered. */
   private @Nullable Handler handler;
 
@@ -92,6 +96,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   void attachChannel(Channel newChannel) {
     channel = newChannel;
     newChannel.pipeline().addLast(this);
+  }
+
+  /** Lets {@link #close} offer the channel of an unopened connection, instead of closing it. */
+  void setChannelRecipient(Predicate<Channel> recipient) {
+    channelRecipient = recipient;
   }
 
   /** Closes a channel that never connected, so that another can be attached. */
@@ -218,6 +227,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   @Override
   public void close() {
     handler = null;
+    if (state == State.OPENING && channel != null && channelRecipient.test(channel)) {
+      channel = null;
+    }
     releaseResources();
   }
 

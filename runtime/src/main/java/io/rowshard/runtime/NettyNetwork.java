@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelException;
 import io.netty.channel.DefaultChannelId;
@@ -60,6 +61,7 @@ final class NettyNetwork implements Network {
   private final ReceiveBuffers responseBuffers = new ReceiveBuffers(() -> false, () -> false);
   private final HostRecords hostRecords;
   private final DatagramClient datagramClient;
+  private final AbandonedHandshakes abandonedHandshakes = new AbandonedHandshakes();
   private final List<DeliveryBatcher> batchers = new ArrayList<>();
 
   /**
@@ -103,6 +105,12 @@ final class NettyNetwork implements Network {
     FrameReader.Budget budget = new FrameReader.Budget(MAX_FRAME_BYTES);
     NettyConnection connection =
         new NettyConnection(eventLoop, MAX_FRAME_BYTES, budget, ALLOCATOR, handler);
+    Channel handshaking = abandonedHandshakes.removeChannel(address);
+    if (handshaking != null) {
+      connection.attachChannel(handshaking);
+      keepAbandonedHandshake(connection, address);
+      return connection;
+    }
     if (credentials != null && !isReloadRunning && credentials.tryClaimReload()) {
       startReload(credentials); // A client has no thread that polls the files.
     }
@@ -113,6 +121,10 @@ final class NettyNetwork implements Network {
           reloadWait, unused -> resolveAndConnect(connection, address), connection::fail);
     }
     return connection;
+  }
+
+  private void keepAbandonedHandshake(NettyConnection connection, Address address) {
+    connection.setChannelRecipient(channel -> abandonedHandshakes.tryAddChannel(address, channel));
   }
 
   private void startReload(TlsCredentials reloaded) {
@@ -188,6 +200,8 @@ final class NettyNetwork implements Network {
       }
       if (records.size() > 1) {
         channel.closeFuture().addListener(unused -> handleClose(host));
+      } else if (credentials != null) {
+        keepAbandonedHandshake(connection, address); // With several records, a retry tries another.
       }
       registerChannel(channel, connection, responseBuffers);
       if (!connection.isClosed()) {
