@@ -49,6 +49,8 @@ final class JavaOptions {
     options.add("-Dsun.misc.unsafe.memory.access=allow");
     // By default, a node that restarts with another IP address is unreachable for up to 30 s.
     options.add("-Dsun.net.inetaddr.ttl=1");
+    // No client resumes a TLS session, and each would get two tickets that hold its certificates.
+    options.add("-Djdk.tls.server.enableSessionTicketExtension=false");
     options.add("-Djdk.nio.maxCachedBufferSize=1048576");
     options.add("-Dio.netty.leakDetection.level=disabled");
     options.add("-Dslf4j.provider=" + NodeLogProvider.class.getName());
@@ -123,5 +125,12 @@ final class JavaOptions {
     options.add("-XX:MaxInlineLevel=9");
     options.add("-XX:FreqInlineSize=150");
     options.add("-XX:CICompilerCount=2");
+    // Code that collects a profile takes twice the CPU, until the optimizing compiler replaces it.
+    // So a method starts to collect one only if that compiler has no queue, and checks this seldom,
+    // which puts the hottest methods first. See journal/design/runtime/compilation-order.md.
+    options.add("-XX:Tier3DelayOn=0");
+    options.add("-XX:Tier3DelayOff=0");
+    options.add("-XX:Tier2InvokeNotifyFreqLog=16");
+    options.add("-XX:Tier2BackedgeNotifyFreqLog=19");
   }
 }
