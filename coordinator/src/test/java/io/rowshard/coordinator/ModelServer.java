@@ -58,6 +58,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
 /** The control protocol of a server that stores no row. Confined to its event loop. */
@@ -81,6 +82,9 @@ public final class ModelServer {
   public boolean answersPings = true;
   public boolean opensRanges = true;
   public boolean callsStandbys;
+
+  /** The time from a move's request to its release. */
+  LongSupplier releaseDelayNanos = () -> 0;
 
   /** That of a real server in a cluster of up to 200. */
   long heartbeatIntervalNanos = MILLISECONDS.toNanos(83);
@@ -108,6 +112,7 @@ public final class ModelServer {
   private final Map<Long, RangeRecord> ranges = new TreeMap<>();
   private final Map<Long, RangeUpdate> pendingUpdates = new LinkedHashMap<>();
   private final Map<Long, Integer> releasedEpochsByRangeId = new HashMap<>();
+  private final Set<RangeRecord> releasingRanges = new HashSet<>();
   private RegisterResponse registration = RegisterResponse.getDefaultInstance();
   private LogManifest pendingLog;
   private volatile long mapVersion;
@@ -323,18 +328,32 @@ public final class ModelServer {
         }
       }
       if (releasesRanges && (assignment.getRelease() || !assignment.getSplitKey().isEmpty())) {
-        queueUpdate(
-            record,
-            RangeUpdate.newBuilder()
-                .setKind(RangeUpdate.Kind.RELEASE)
-                .addAllSplitKeys(
-                    assignment.getSplitKey().isEmpty()
-                        ? List.of()
-                        : List.of(assignment.getSplitKey())));
+        releaseRange(record, assignment.getSplitKey());
       }
     }
     ranges.keySet().retainAll(assignedIds);
     sendCommit();
+  }
+
+  private void releaseRange(RangeRecord record, ByteString splitKey) {
+    RangeUpdate.Builder update =
+        RangeUpdate.newBuilder()
+            .setKind(RangeUpdate.Kind.RELEASE)
+            .addAllSplitKeys(splitKey.isEmpty() ? List.of() : List.of(splitKey));
+    long delayNanos = releaseDelayNanos.getAsLong();
+    if (delayNanos == 0) {
+      queueUpdate(record, update);
+    } else if (releasingRanges.add(record)) {
+      loop.schedule(
+          delayNanos,
+          () -> {
+            releasingRanges.remove(record);
+            if (record.equals(ranges.get(record.getRangeId()))) {
+              queueUpdate(record, update);
+              sendCommit();
+            }
+          });
+    }
   }
 
   /** Opens a range that was assigned while {@link #opensRanges} was false. */

@@ -3,6 +3,7 @@ package io.rowshard.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.RangeLoad;
 import io.rowshard.protocol.proto.RangeRecord;
 import io.rowshard.protocol.proto.ServerStatus;
@@ -27,7 +28,13 @@ class SlowServerTest {
   private static final int SLOW_COUNT = 30;
 
   @ParameterizedTest
-  @CsvSource({"2000, true, 1.5, 1", "2000, false, 1.5, 1", "200, true, 5.5, 0", "200, false, 4, 1"})
+  @CsvSource({
+    "2000, true, 1.5, 1",
+    "2000, false, 1.5, 1",
+    "200, true, 5.5, 0",
+    "800, false, 4.25, 1",
+    "200, false, 8.25, 1"
+  })
   void slowServerLosesItsRanges(
       int delayMillis, boolean releasesRanges, double seconds, int expectedEvictionCount) {
     ControlPlane cluster = new ControlPlane(6, 60);
@@ -43,6 +50,110 @@ class SlowServerTest {
     assertThat(cluster.getStatus().getServersList()).filteredOn(ServerStatus::getSlow).hasSize(1);
     assertThat(cluster.servers.get(1).lastHeartbeat.getSlowServerIdsList())
         .containsExactly(cluster.servers.get(0).getServerId());
+  }
+
+  /**
+   * The delays are those of a real process that ran for 5% of the time, and of a virtual machine.
+   */
+  @ParameterizedTest
+  @CsvSource({"0.9, 380, 1, 1", "0.3, 330, 6, 0"})
+  void serverIsEvictedIfItRunsTooLittleForPlannedMoves(
+      float pressure, int medianMillis, double seconds, int expectedEvictionCount) {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    HeartbeatRequest.Builder health = cluster.servers.get(0).health;
+    health.setMedianWriteLatencyMillis(medianMillis).setLoopDelayMillis(240);
+    health.getDelaysBuilder().setRecentCpuPressure(pressure);
+
+    runWithDelays(cluster, seconds, (index, rangeCount) -> index == 0 ? 500 : 10);
+
+    assertThat(cluster.countOpenRanges()).containsExactly(0, 12, 12, 12, 12, 12);
+    assertThat(cluster.getCount("evictions")).isEqualTo(expectedEvictionCount);
+  }
+
+  /** Each release is prompt enough, but together they would take 20 s. */
+  @Test
+  void serverWhoseMovesAdvanceSlowlyIsEvicted() {
+    ControlPlane cluster = new ControlPlane(6, 1200);
+    SplittableRandom random = new SplittableRandom(1);
+    cluster.servers.get(0).releaseDelayNanos = () -> random.nextLong(2_000_000_000, 4_000_000_000L);
+
+    runWithDelays(cluster, 7, (index, rangeCount) -> index == 0 ? 400 : 10);
+
+    assertThat(cluster.getCount("evictions")).isOne();
+  }
+
+  /** A cold process compiles its code meanwhile. An undrain waits for 60 s. */
+  @ParameterizedTest
+  @ValueSource(doubles = {1.5, 4, 8})
+  void restartedServerWithALateLoopIsNotEvictedAndGetsItsShare(double lateSeconds) {
+    ControlPlane cluster = new ControlPlane(6, 120);
+    cluster.getServerProcess(0).kill();
+    runWithDelays(cluster, 2, (index, rangeCount) -> 10);
+    ModelServer server = cluster.startServer(0);
+    cluster.simulation.runUntil(() -> !server.getRanges().isEmpty());
+
+    server.health.setLoopDelayMillis(409).getDelaysBuilder().setRecentCpuPressure(0.5f);
+    runWithDelays(cluster, lateSeconds, (index, rangeCount) -> 10);
+    server.health.clear();
+    runWithDelays(cluster, 58 - lateSeconds, (index, rangeCount) -> 10);
+
+    assertThat(cluster.getCount("evictions")).as("only the crash").isOne();
+    assertThat(cluster.countOpenRanges().get(0)).isGreaterThanOrEqualTo(17);
+  }
+
+  /** The rack's fault was not the servers' own, and a restart removes that of a single server. */
+  @ParameterizedTest
+  @CsvSource({"4, false, true", "1, true, true", "1, false, false"})
+  void firstSilenceHasNoQuarantineIfItsCauseHasEnded(
+      int silentCount, boolean restarts, boolean expectsRanges) {
+    ControlPlane cluster =
+        new ControlPlane(12, 360, UnaryOperator.identity(), index -> "rack-" + index / 4);
+    cluster.runForSeconds(15);
+    IntStream.range(0, silentCount).forEach(index -> cluster.getServerProcess(index).pause());
+    cluster.runForSeconds(15);
+    assertThat(cluster.getCount("evictions")).isEqualTo(silentCount);
+
+    for (int index = 0; index < silentCount; index++) {
+      if (restarts) {
+        cluster.serverMachines.get(index).cutPower();
+        cluster.startServer(index);
+      } else {
+        cluster.getServerProcess(index).resume();
+      }
+    }
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.countOpenRanges().subList(0, silentCount))
+        .allMatch(count -> count > 0 == expectsRanges);
+  }
+
+  @Test
+  void manyOverloadedServersDisplaceOnlyTheirOwnRangesAndMaskNoFailure() {
+    ControlPlane cluster = new ControlPlane(200, 4000);
+    List<ModelServer> healthy = cluster.servers.subList(20, 200);
+    List<List<Long>> rangeIds = healthy.stream().map(SlowServerTest::listRangeIds).toList();
+    cluster.servers.subList(0, 20).forEach(server -> server.health.setMaxWriteLatencyMillis(2000));
+    cluster.runForSeconds(5);
+    assertThat(cluster.countOpenRanges().subList(0, 20)).containsOnly(0);
+    for (int round = 0; round < 20; round++) {
+      cluster.getServerProcess(round).pause();
+      cluster.servers.get(19 - round).health.setLogStallMillis(2500);
+      cluster.runForSeconds(2.5);
+      cluster.getServerProcess(round).resume();
+      cluster.servers.get(19 - round).health.setLogStallMillis(0);
+      cluster.runForSeconds(5);
+      assertThat(cluster.countOpenRanges().subList(0, 20)).containsOnly(0);
+    }
+    assertThat(cluster.readRanges())
+        .filteredOn(range -> range.getEpoch() > 1)
+        .as("displaced ranges")
+        .hasSize(400)
+        .noneMatch(range -> rangeIds.stream().anyMatch(ids -> ids.contains(range.getRangeId())));
+
+    int evictionCount = cluster.getCount("evictions");
+    cluster.serverMachines.get(50).cutPower();
+    cluster.runForSeconds(0.6);
+    assertThat(cluster.getCount("evictions")).isEqualTo(evictionCount + 1);
   }
 
   @Test
@@ -208,24 +319,29 @@ class SlowServerTest {
   @Test
   void severelyOverloadedServerShedsOnlyWhatItMust() {
     ControlPlane cluster = new ControlPlane(6, 120);
-    runWithDelays(cluster, 40, (index, rangeCount) -> index == 0 && rangeCount > 16 ? 800 : 10);
+    IntBinaryOperator delays = (index, rangeCount) -> index == 0 && rangeCount > 16 ? 800 : 10;
+    runWithDelays(cluster, 20, delays);
+    assertThat(cluster.countOpenRanges().get(0)).as("ranges").isBetween(15, 16);
+    assertThat(cluster.getCount("moves")).as("moves").isLessThanOrEqualTo(5);
 
-    assertThat(cluster.getCount("evictions")).isLessThanOrEqualTo(1);
-    assertSoftly(
-        softly -> {
-          softly.assertThat(cluster.getCount("evictions")).as("evictions").isZero();
-          softly.assertThat(cluster.countOpenRanges().get(0)).as("ranges").isBetween(15, 16);
-          softly.assertThat(cluster.getCount("moves")).as("moves").isLessThanOrEqualTo(5);
-        });
+    // Each return of its capacity overloads it again, after a quarantine of twice the length.
+    double delayedSeconds = 0;
+    for (double second = 0; second < 600; second += TICK_SECONDS) {
+      runWithDelays(cluster, TICK_SECONDS, delays);
+      delayedSeconds += TICK_SECONDS * countDelayedServers(cluster);
+      assertThat(cluster.servers.get(0).getRanges()).hasSizeGreaterThanOrEqualTo(12);
+    }
+    assertThat(delayedSeconds).as("seconds with a delay").isLessThan(18);
+    assertThat(cluster.getCount("evictions")).isZero();
   }
 
   @Test
   void recoveredServerRegainsItsLoadGraduallyAndGetsNoRecoveriesMeanwhile() {
     ControlPlane cluster = new ControlPlane(8, 320);
     runWithDelays(cluster, 10, (index, rangeCount) -> index == 0 ? 2000 : 10);
-    runWithDelays(cluster, 33, (index, rangeCount) -> 10);
+    runWithDelays(cluster, 13, (index, rangeCount) -> 10);
     assertThat(cluster.countOpenRanges().get(0)).isZero();
-    runWithDelays(cluster, 23.5, (index, rangeCount) -> 10);
+    runWithDelays(cluster, 11.5, (index, rangeCount) -> 10);
     List<Long> lostRangeIds = listRangeIds(cluster.servers.get(1));
     assertThat(cluster.countOpenRanges().get(0)).isBetween(5, 20);
 
@@ -233,7 +349,7 @@ class SlowServerTest {
     cluster.runForSeconds(0.05);
     assertThat(listRangeIds(cluster.servers.get(0))).doesNotContainAnyElementsOf(lostRangeIds);
 
-    runWithDelays(cluster, 50, (index, rangeCount) -> 10);
+    runWithDelays(cluster, 30, (index, rangeCount) -> 10);
     assertThat(cluster.countOpenRanges().get(0)).isBetween(41, 46);
     assertThat(cluster.servers.get(0).lastHeartbeat.getSlowServerIdsList()).isEmpty();
   }
@@ -293,10 +409,11 @@ class SlowServerTest {
           .allMatch(count -> count <= FLEET_RANGE_COUNT * 5 / 4);
     }
 
+    assertThat(countDelayedServers(cluster)).isLessThan(FLEET_SIZE / 10);
     assertThat((double) cluster.getCount("moves") / seconds)
         .as("moves per second")
         .isLessThan(0.003 * FLEET_SIZE * FLEET_RANGE_COUNT);
-    assertThat(cluster.getCount("evictions")).isLessThan(FLEET_SIZE / 100);
+    assertThat(cluster.getCount("evictions")).isZero();
   }
 
   @Test
@@ -481,13 +598,24 @@ class SlowServerTest {
   }
 
   /**
-   * As on virtual machines, each of three servers shows 20% of CPU pressure under load, and {@code
+   * As on virtual machines, each of three servers shows {@code loadPressure} under load, and {@code
    * idlePressure} without. It can serve 70 ranges, and a healthy server 180.
    */
   @ParameterizedTest
-  @CsvSource({"30, 0, 0", "30, 0.15, 0", "30, 0.15, 1.25", "150, 0, 0", "150, 0.15, 0.25"})
+  @CsvSource({
+    "30, 0.2, 0, 0",
+    "30, 0.2, 0.15, 0",
+    "30, 0.2, 0.15, 1.25",
+    "150, 0.2, 0, 0",
+    "150, 0.2, 0.15, 0.25",
+    "30, 0.45, 0, 0",
+    "30, 0.45, 0.2, 0",
+    "30, 0.45, 0.2, 1.25",
+    "150, 0.45, 0, 0",
+    "150, 0.45, 0.2, 0.25"
+  })
   void rackLossDoesNotOverloadServersThatShedForLackOfCpu(
-      int serverCount, float idlePressure, double secondsPerServer) {
+      int serverCount, float loadPressure, float idlePressure, double secondsPerServer) {
     ControlPlane cluster =
         new ControlPlane(
             serverCount, 100 * serverCount, UnaryOperator.identity(), index -> "rack-" + index % 3);
@@ -496,7 +624,7 @@ class SlowServerTest {
     IntBinaryOperator delays =
         (index, rangeCount) -> {
           boolean isStarved = starvedIndexes.contains(index);
-          float pressure = isStarved ? (rangeCount > 0 ? 0.2f : idlePressure) : 0;
+          float pressure = isStarved ? (rangeCount > 0 ? loadPressure : idlePressure) : 0;
           cluster.servers.get(index).health.getDelaysBuilder().setCpuPressure(pressure);
           return rangeCount > (isStarved ? 70 : 180) ? 500 : 10;
         };
@@ -505,8 +633,9 @@ class SlowServerTest {
         6,
         (index, rangeCount) ->
             delays.applyAsInt(index, starvedIndexes.contains(index) ? 100 : rangeCount));
-    runWithDelays(cluster, 20, delays);
+    runWithDelays(cluster, 10, delays);
     assertThat(starvedIndexes.stream().map(cluster.countOpenRanges()::get)).containsOnly(0);
+    runWithDelays(cluster, 10, delays);
 
     for (int index = 2; index < serverCount; index += 3) {
       cluster.serverMachines.get(index).cutPower();

@@ -12,8 +12,6 @@ import com.google.common.primitives.Doubles;
  * @param share from 0 to 1, as a share of a healthy server's load
  * @param delayScore from 0 to 1
  * @param isShedding whether {@code share} has fallen since {@code delayScore} was last 0
- * @param severeTimeouts for how much longer the delay has been severe than merely high, since it
- *     was last normal
  * @param avoidedDelayMillis the delay at which {@code share} last fell
  * @param trustedShare the share up to which it may receive load. An idle server has a normal delay
  *     however little CPU it gets, so this follows its CPU pressure, and returns only under load.
@@ -22,10 +20,9 @@ public record Capacity(
     double share,
     double delayScore,
     boolean isShedding,
-    double severeTimeouts,
     int avoidedDelayMillis,
     double trustedShare) {
-  static final Capacity FULL = new Capacity(1, 0, false, 0, 0, 1);
+  static final Capacity FULL = new Capacity(1, 0, false, 0, 1);
 
   private static final double SLOW_SCORE = 0.5;
 
@@ -49,7 +46,7 @@ public record Capacity(
 
   /** Returns the capacity of a server that is evicted for {@code delayMillis}. */
   static Capacity createEmpty(int delayMillis) {
-    return new Capacity(0, 1, true, 0, delayMillis, 0);
+    return new Capacity(0, 1, true, delayMillis, 0);
   }
 
   /**
@@ -62,8 +59,7 @@ public record Capacity(
             computeShareUnderPressure(excessPressure),
             trustedShare + elapsedTimeouts / TRUST_RETURN_TIMEOUTS,
             Math.max(trustedShare, loadShare + MAX_UNTESTED_SHARE));
-    return new Capacity(
-        share, delayScore, isShedding, severeTimeouts, avoidedDelayMillis, nextShare);
+    return new Capacity(share, delayScore, isShedding, avoidedDelayMillis, nextShare);
   }
 
   /** Returns the share that a server with {@code excessPressure} can serve promptly. */
@@ -75,7 +71,7 @@ public record Capacity(
 
   /** Forgets the delays, but not {@code trustedShare}. */
   Capacity restoreShare() {
-    return new Capacity(1, 0, false, 0, 0, trustedShare);
+    return new Capacity(1, 0, false, 0, trustedShare);
   }
 
   /**
@@ -83,8 +79,7 @@ public record Capacity(
    * is too much, because any overload fills the queues. So the loss grows exponentially, and
    * overshoots by a part of what it must lose.
    */
-  Capacity addHighDelay(
-      double elapsedTimeouts, int delayMillis, boolean mayShed, boolean isSevere) {
+  Capacity addHighDelay(double elapsedTimeouts, int delayMillis, boolean mayShed) {
     double score = delayScore + elapsedTimeouts;
     boolean isFalling = mayShed && score > 1;
     double lostShare = Math.max(MIN_LOST_SHARE, (1 - share) * (1 + LOSS_GROWTH_RATE * (score - 1)));
@@ -92,7 +87,6 @@ public record Capacity(
         isFalling ? Math.max(0, 1 - lostShare) : share,
         Math.min(1, score),
         isShedding || isFalling,
-        Math.max(0, severeTimeouts + (isSevere ? elapsedTimeouts : -elapsedTimeouts)),
         isFalling && share > 0 ? delayMillis : avoidedDelayMillis,
         trustedShare);
   }
@@ -100,18 +94,13 @@ public record Capacity(
   /** The score falls at half the rate, so a server that is slow half the time is found too. */
   Capacity addNormalDelay(double elapsedTimeouts) {
     double score = Math.max(0, delayScore - elapsedTimeouts / 2);
-    return new Capacity(share, score, isShedding && score > 0, 0, avoidedDelayMillis, trustedShare);
+    return new Capacity(share, score, isShedding && score > 0, avoidedDelayMillis, trustedShare);
   }
 
   /** Regains {@code fraction} of the lost share. */
   Capacity regainShare(double fraction) {
     return new Capacity(
-        1 - (1 - share) * (1 - fraction),
-        delayScore,
-        isShedding,
-        severeTimeouts,
-        avoidedDelayMillis,
-        trustedShare);
+        1 - (1 - share) * (1 - fraction), delayScore, isShedding, avoidedDelayMillis, trustedShare);
   }
 
   /** Returns the share up to which the server may receive load. */

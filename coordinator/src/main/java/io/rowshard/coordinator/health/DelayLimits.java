@@ -8,30 +8,29 @@ import java.util.List;
  *
  * @param usualMillis the upper quartile
  * @param highMillis above this, a server is slow
- * @param severeMillis above this, a server is far slower than the others
- * @param recoveryMillis up to this, a recovery or a planned move may only be waiting for the common
- *     load
+ * @param evictionMillis the expected stall of an evicted server's ranges
  * @param stallMillis up to this, a commit may only be waiting for the common load
+ * @param backlogMillis above this, a server is far behind the others in a {@link CatchUp}
  * @param busyRowsPerSecond above this rate a server is exempt, because its ranges would delay any
  *     other too. The balancer moves those that can help.
  */
 record DelayLimits(
     double usualMillis,
     long highMillis,
-    long severeMillis,
-    long recoveryMillis,
+    long evictionMillis,
     long stallMillis,
+    double backlogMillis,
     double busyRowsPerSecond) {
   private static final int MIN_HIGH_MILLIS = 100;
   private static final int HIGH_TO_QUARTILE_RATIO = 2;
-  private static final int MIN_SEVERE_MILLIS = 300;
-  private static final int SEVERE_TO_QUARTILE_RATIO = 8;
-  private static final int EVICTION_STALL_MILLIS = 1000;
+  private static final int MIN_EVICTION_MILLIS = 1000;
 
-  /** A planned move takes at least this many round trips and syncs in a row. */
-  private static final int MOVE_STEP_COUNT = 6;
+  /** A recovery takes this many round trips and syncs in a row. */
+  private static final int EVICTION_TO_QUARTILE_RATIO = 8;
 
-  private static final int RECOVERY_TO_QUARTILE_RATIO = 16;
+  /** A shorter backlog ends before its ranges could move. */
+  private static final int MIN_LAG_MILLIS = 2000;
+
   private static final int STALL_TO_QUARTILE_RATIO = 5;
   private static final double BUSY_TO_MEAN_RATIO = 2;
   private static final double MIN_BUSY_ROWS_PER_SECOND = 5000;
@@ -47,20 +46,32 @@ record DelayLimits(
     return new DelayLimits(
         quartileMillis,
         (long) Math.max(MIN_HIGH_MILLIS, HIGH_TO_QUARTILE_RATIO * quartileMillis),
-        (long) Math.max(MIN_SEVERE_MILLIS, SEVERE_TO_QUARTILE_RATIO * quartileMillis),
-        (long) (RECOVERY_TO_QUARTILE_RATIO * quartileMillis),
+        (long) Math.max(MIN_EVICTION_MILLIS, EVICTION_TO_QUARTILE_RATIO * quartileMillis),
         (long) (STALL_TO_QUARTILE_RATIO * quartileMillis),
+        MIN_LAG_MILLIS + HIGH_TO_QUARTILE_RATIO * computeUsualBacklogMillis(servers),
         Math.max(MIN_BUSY_ROWS_PER_SECOND, BUSY_TO_MEAN_RATIO * meanRate));
   }
 
-  /** Returns whether the server's writes, or its planned moves, take longer than an eviction. */
-  static boolean isEvictionFaster(Observation server) {
-    return Math.max(server.lastDelayMillis(), (long) MOVE_STEP_COUNT * server.stepDelayMillis())
-        > EVICTION_STALL_MILLIS;
+  /** A server that has not started to catch up may have any backlog. */
+  private static double computeUsualBacklogMillis(List<Observation> servers) {
+    return Quartiles.computeUpperQuartile(
+        servers.stream()
+            .filter(server -> server.rangeCount() > 0)
+            .mapToDouble(
+                server ->
+                    server.liveness() != Liveness.RESPONSIVE
+                            || 2 * server.openingRangeCount() > server.rangeCount()
+                        ? Double.POSITIVE_INFINITY
+                        : server.backlogMillis()));
+  }
+
+  /** A high rate exempts no such server, because that is the rate of its catch-up. */
+  boolean isBehind(Observation server) {
+    return server.backlogMillis() > backlogMillis;
   }
 
   boolean isDelayHigh(Observation server) {
-    return isDelayAbove(server, highMillis);
+    return isDelayAbove(server, highMillis) || isBehind(server);
   }
 
   /** Returns whether the delay is in the slowest quarter, and at least half of a high one. */

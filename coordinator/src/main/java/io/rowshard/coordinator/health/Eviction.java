@@ -21,10 +21,8 @@ record Eviction(int serverId, Location location, Cause cause, long timeNanos) {
     UNCONFIRMED_TABLE_CHANGE(Severity.BLOCKING),
     /** Another rack needs the server for replicas, and cannot use it. */
     UNUSABLE_RACK(Severity.BLOCKING),
-    /** Its delay is far above the other servers'. */
-    SEVERE_DELAY(Severity.SLOW),
-    /** It is slow, and releases its ranges too slowly. */
-    SHED_TIMEOUT(Severity.SLOW);
+    /** Its {@link DelayCost} exceeds that of an eviction. */
+    SEVERE_DELAY(Severity.SLOW);
 
     final Severity severity;
 

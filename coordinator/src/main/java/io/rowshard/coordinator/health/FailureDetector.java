@@ -133,13 +133,25 @@ public final class FailureDetector {
     if (heartbeat.getDiskFull()) {
       contact.recentlyFullUntilNanos = nowNanos + RECENTLY_FULL_NANOS;
     }
+    contact.catchUp.recordBacklog(nowNanos, heartbeat.getBacklogMillis(), contact.lastReturnNanos);
     contact.stepDelayMillis =
         Ints.max(
             heartbeat.getLoopDelayMillis(),
             heartbeat.getDiskDelayMillis(),
             heartbeat.getRoundTripMillis());
-    int delayMillis = Math.max(heartbeat.getMaxWriteLatencyMillis(), contact.stepDelayMillis);
-    contact.lastDelayMillis = delayMillis;
+    // While writes wait for a commit, the lack of a finished one does not mean a short delay.
+    if (heartbeat.getMaxWriteLatencyMillis() > 0
+        || heartbeat.getLogStallMillis() <= contact.medianDelayMillis / 2) {
+      contact.medianDelayMillis =
+          heartbeat.hasMedianWriteLatencyMillis()
+              ? heartbeat.getMedianWriteLatencyMillis()
+              : heartbeat.getMaxWriteLatencyMillis();
+    }
+    int delayMillis =
+        Ints.max(
+            heartbeat.getMaxWriteLatencyMillis(),
+            contact.medianDelayMillis,
+            contact.stepDelayMillis);
     contact.meanDelayMillis += (delayMillis - contact.meanDelayMillis) * DELAY_SAMPLE_WEIGHT;
     if (delayMillis >= contact.peakDelayMillis
         || nowNanos - contact.peakNanos
@@ -152,7 +164,7 @@ public final class FailureDetector {
   /** Formats the last heartbeat's delays and load, for the log. */
   static String describeLoad(Server server) {
     HeartbeatRequest heartbeat = server.contact.heartbeat;
-    return "range_count=%d delay_millis=(write=%d median_write=%d loop=%d disk=%d round_trip=%d stall=%d) rows_per_second=%d cpu_pressure_percent=%d recent_cpu_pressure_percent=%d"
+    return "range_count=%d delay_millis=(write=%d median_write=%d loop=%d disk=%d round_trip=%d stall=%d backlog=%d) rows_per_second=%d cpu_pressure_percent=%d recent_cpu_pressure_percent=%d"
         .formatted(
             server.getRanges().size(),
             heartbeat.getMaxWriteLatencyMillis(),
@@ -161,6 +173,7 @@ public final class FailureDetector {
             heartbeat.getDiskDelayMillis(),
             heartbeat.getRoundTripMillis(),
             heartbeat.getLogStallMillis(),
+            heartbeat.getBacklogMillis(),
             Math.round(heartbeat.getRowsPerSecond()),
             Math.round(100 * heartbeat.getDelays().getCpuPressure()),
             Math.round(100 * heartbeat.getDelays().getRecentCpuPressure()));

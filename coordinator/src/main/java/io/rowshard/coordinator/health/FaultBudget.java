@@ -57,7 +57,7 @@ final class FaultBudget {
   /** The capacity, in servers, that running servers may lose. Here a rack counts as its size. */
   private final double spareCapacity;
 
-  private final boolean isUsedByFailures;
+  private final double loadRatio;
 
   /**
    * Takes the state before this evaluation's evictions. A server counts as uninterrupted unless it
@@ -99,7 +99,7 @@ final class FaultBudget {
             .count();
     int totalCount = members.size() + downCount;
     long remainingCount = computeMaxFaultCount(totalCount) - (totalCount - survivorCount);
-    isUsedByFailures = remainingCount < 0;
+    loadRatio = (double) totalCount / Math.max(1, survivorCount);
     spareCapacity =
         Math.max(
             Math.max(1 / SHEDDING_SHARE, MIN_SPARE_SHARE * (double) survivorCount),
@@ -163,11 +163,9 @@ final class FaultBudget {
     return computeShedCapacity() < EARLY_SHEDDING_SHARE * spareCapacity;
   }
 
-  /**
-   * Returns whether the survivors of many failures should get a slow server's load only in part.
-   */
-  boolean prefersShedding() {
-    return isUsedByFailures && allowsShedding();
+  /** Returns the factor by which failures have raised the survivors' load. */
+  double getLoadRatio() {
+    return loadRatio;
   }
 
   /** Returns whether failures have taken the capacity on which earlier shedding relied. */

@@ -12,12 +12,12 @@ import io.rowshard.coordinator.metadata.Server;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
 import io.rowshard.protocol.cluster.Topology;
+import io.rowshard.protocol.proto.DelayReport;
 import io.rowshard.protocol.proto.ServerInfo;
 import io.rowshard.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -64,18 +64,12 @@ public final class HealthMonitor {
         metadata.getServers().stream()
             .filter(server -> server.log != null && !server.registration.getUnwitnessed())
             .toList();
-    Map<Server, Long> moveStallsNanos = assigner.measureMoveStalls();
     HealthPolicy.Decision decision =
         HealthPolicy.evaluateServers(
             config.applySettings(metadata.getSettings()),
             state,
             servers.stream()
-                .map(
-                    server ->
-                        observeServer(
-                            server,
-                            failedOwners.contains(server),
-                            moveStallsNanos.getOrDefault(server, 0L)))
+                .map(server -> observeServer(server, failedOwners.contains(server)))
                 .toList(),
             (int)
                 metadata.getServers().stream()
@@ -96,9 +90,10 @@ public final class HealthMonitor {
     return nowNanos - log.unconfirmedSinceNanos.orElse(nowNanos);
   }
 
-  private Observation observeServer(Server server, boolean failedOpen, long moveStallNanos) {
+  private Observation observeServer(Server server, boolean failedOpen) {
     ServerContact contact = server.contact;
     server.recoveryLoad.recordProgress(contact.lastContactNanos, server.getOpeningRangeCount());
+    DelayReport delays = contact.heartbeat.getDelays();
     return new Observation(
         server.id,
         server.info.getMachine(),
@@ -112,12 +107,17 @@ public final class HealthMonitor {
         contact.heartbeat.getReplicas().getBlockedByOtherRacks(),
         contact.heartbeat.getReplicas().getDiskFaulty(),
         contact.peakDelayMillis,
-        contact.lastDelayMillis,
+        contact.medianDelayMillis,
         contact.stepDelayMillis,
-        contact.heartbeat.getDelays().getCpuPressure(),
+        contact.catchUp.getBacklogMillis(),
+        delays.getCpuPressure(),
+        // Release 0.3.0 reports only the longer average.
+        Math.max(delays.getCpuPressure(), delays.getRecentCpuPressure()),
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),
-        moveStallNanos,
+        server.getOpeningRangeCount(),
+        server.outgoingMoveCount > 0,
+        server.isWarm,
         server.isLeaving(),
         server.info.getState() == ServerInfo.State.DECOMMISSIONED,
         failedOpen,

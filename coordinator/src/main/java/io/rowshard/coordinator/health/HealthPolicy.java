@@ -38,14 +38,11 @@ final class HealthPolicy {
   /** In slow timeouts. By default it just exceeds the two reports in which one pause can appear. */
   private static final double SEVERE_TIMEOUTS = 1.0 / 3;
 
-  /** A server that has lost its whole capacity has this many further quarantines. */
-  private static final int LOST_CAPACITY_QUARANTINES = 2;
-
   /**
    * A server regains its capacity in this many times the shortest quarantine. One that has lost
    * little is near its limit, and so approaches it slowly.
    */
-  private static final int REGAIN_QUARANTINES = 6;
+  private static final int REGAIN_QUARANTINES = 3;
 
   /** The usual delay is averaged over this many slow timeouts, which exceed a failover's stall. */
   private static final int USUAL_DELAY_TIMEOUTS = 5;
@@ -133,6 +130,7 @@ final class HealthPolicy {
           member,
           nowNanos - previous.timeNanos(),
           policy.delayLimits.isDelayHigh(member.observed) ? mayShed : mayShedEarly);
+      policy.updateDelayCost(member, nowNanos - previous.timeNanos());
     }
     if (policy.isOutageExtentKnown()) {
       policy.detectOutage();
@@ -156,11 +154,6 @@ final class HealthPolicy {
 
   /** Returns the symptoms of servers that send heartbeats, the worst first. */
   private List<Symptom> listSymptoms() {
-    long slowTimeoutNanos = config.slowTimeoutNanos();
-    // Where all servers have long delays, moves are slow and an eviction stalls its ranges for
-    // long.
-    long recoveryNanos = MILLISECONDS.toNanos(delayLimits.recoveryMillis());
-    boolean prefersShedding = budget.prefersShedding();
     return List.of(
         new Symptom(
             Cause.LOG_STALL,
@@ -172,23 +165,8 @@ final class HealthPolicy {
             FailureDetector.ISOLATION_TIMEOUT_COUNT * stallTimeoutNanos),
         new Symptom(
             Cause.SEVERE_DELAY,
-            member ->
-                member.observed.rangeCount() > 0
-                        && !prefersShedding
-                        && DelayLimits.isEvictionFaster(member.observed)
-                    ? (long) (member.health.capacity().severeTimeouts() * slowTimeoutNanos)
-                    : 0,
-            Math.max((long) (SEVERE_TIMEOUTS * (double) slowTimeoutNanos), recoveryNanos)),
-        // A planned move depends on its owner's speed, and an eviction does not.
-        new Symptom(
-            Cause.SHED_TIMEOUT,
-            member ->
-                member.health.capacity().isShedding()
-                        && delayLimits.isDelayHigh(member.observed)
-                        && !isSingleStall(member)
-                    ? member.observed.moveStallNanos() / getTimeoutFactor(member)
-                    : 0,
-            Math.max(slowTimeoutNanos * 3 / 4, recoveryNanos)));
+            member -> member.health.delayCost().excessNanos(),
+            (long) (SEVERE_TIMEOUTS * (double) config.slowTimeoutNanos())));
   }
 
   private void updateCondition(Member member) {
@@ -200,6 +178,9 @@ final class HealthPolicy {
       // The grace period lasts for as long as servers keep returning.
       graceEndNanos = nowNanos + config.startupGraceNanos();
     }
+    if (member.health.condition() == EVICTED && !observed.isWarm()) {
+      member.health = member.health.withQuarantine(member.health.quarantine().addRestart());
+    }
     Condition condition =
         switch (observed.liveness()) {
           case RESPONSIVE -> observed.logStallNanos() < stallTimeoutNanos / 3 ? SERVING : STALLED;
@@ -208,7 +189,7 @@ final class HealthPolicy {
         };
     member.health = member.health.withCondition(condition, nowNanos);
     if (observed.failedOpen() && member.health.isEligible(nowNanos)) {
-      quarantineServer(member, /* isCrash= */ false);
+      quarantineServer(member, /* isTransient= */ false);
     }
     // Failing reads alone may be the holders' fault, so they only prolong a quarantine.
     Quarantine quarantine = member.health.quarantine();
@@ -225,23 +206,17 @@ final class HealthPolicy {
         delayLimits.isDelayRaised(member.observed)
             && pressures.isLoadExcessive(member.observed, previous);
     Capacity next;
-    if (member.observed.liveness().isAtLeast(Liveness.UNREACHABLE) || isSingleStall(member)) {
-      next =
-          previous.addHighDelay(
-              /* elapsedTimeouts= */ 0,
-              /* delayMillis= */ 0,
-              /* mayShed= */ false,
-              /* isSevere= */ false);
+    if (isDelayUnknown(member)) {
+      next = previous;
     } else if (delayLimits.isDelayHigh(member.observed) || isShortOfCpu) {
-      // A recovery explains a delay, but not a lack of CPU. It must not end in an eviction.
-      int timeoutFactor = isShortOfCpu ? 1 : getTimeoutFactor(member);
+      // A recovery explains a delay, but neither a lack of CPU nor a backlog that others lack.
+      int timeoutFactor =
+          isShortOfCpu || delayLimits.isBehind(member.observed) ? 1 : getTimeoutFactor(member);
       next =
           previous.addHighDelay(
               elapsedTimeouts / timeoutFactor,
-              (int) Math.max(member.observed.delayMillis(), delayLimits.highMillis()),
-              mayShed && !member.observed.leaving(),
-              member.observed.lastDelayMillis() > delayLimits.severeMillis()
-                  && timeoutFactor == getTimeoutFactor(member));
+              getAvoidedDelayMillis(member.observed),
+              mayShed && !member.observed.leaving());
     } else {
       next = previous.addNormalDelay(elapsedTimeouts);
       if (!previous.isSlow() && previous.share() < 1 && nowNanos >= quarantine.endNanos()) {
@@ -259,16 +234,47 @@ final class HealthPolicy {
             pressures.getLoadShare(member.observed));
     member.health = member.health.withCapacity(next);
     if (previous.isShedding() && !next.isShedding()) {
-      quarantineServer(member, /* isCrash= */ false);
+      quarantineServer(member, /* isTransient= */ false);
     }
     if (!next.isSlow() && usualDelayMillis > next.avoidedDelayMillis()) {
       restoreCapacity(member); // Its ranges wait for longer on their new owners.
     }
   }
 
+  /**
+   * A backlog says nothing about the delay after it, so such a server's capacity returns at once.
+   */
+  private int getAvoidedDelayMillis(Observation observed) {
+    return delayLimits.isBehind(observed)
+        ? 0
+        : (int) Math.max(observed.delayMillis(), delayLimits.highMillis());
+  }
+
+  private void updateDelayCost(Member member, long elapsedNanos) {
+    Observation observed = member.observed;
+    boolean isShedding = member.health.capacity().isShedding();
+    DelayCost cost = member.health.delayCost().addMoveTime(observed, isShedding, elapsedNanos);
+    if (observed.rangeCount() == 0 || !delayLimits.isDelayHigh(observed)) {
+      cost = cost.withExcess(0);
+    } else if (!isDelayUnknown(member)) {
+      // An eviction also discards the server's recoveries, and needs the others' spare capacity.
+      double evictionCost =
+          DelayCost.computeEvictionCost(delayLimits.evictionMillis())
+              * getTimeoutFactor(member)
+              * budget.getLoadRatio();
+      // A backlog that ends within the slow timeout is not worth an eviction, whatever its age.
+      int backlogMillis =
+          isShedding && delayLimits.isBehind(observed) ? observed.backlogMillis() : 0;
+      boolean isExcessive = cost.computeStayCost(observed, backlogMillis) > evictionCost;
+      cost = cost.withExcess(cost.excessNanos() + (isExcessive ? elapsedNanos : -elapsedNanos));
+    }
+    member.health = member.health.withDelayCost(cost);
+  }
+
   /** A log that commits nothing may wait for other servers, so only its own symptom applies. */
-  private boolean isSingleStall(Member member) {
-    return member.observed.logStallNanos() >= config.slowTimeoutNanos() / 2;
+  private boolean isDelayUnknown(Member member) {
+    return member.observed.liveness().isAtLeast(Liveness.UNREACHABLE)
+        || member.observed.logStallNanos() >= config.slowTimeoutNanos() / 2;
   }
 
   /** At the start of a term, every server needs time to call, and longer if some have restarted. */
@@ -453,25 +459,28 @@ final class HealthPolicy {
     if (!member.observed.decommissioned()) {
       recentEvictions.add(eviction);
     }
-    member.health = member.health.withCondition(EVICTED, nowNanos);
+    member.health = member.health.withCondition(EVICTED, nowNanos).withDelayCost(DelayCost.NONE);
     if (cause == Cause.CRASH) {
       member.health = member.health.withCapacity(Capacity.FULL);
     }
     if (cause.severity == Severity.SLOW) {
       // Its quarantine starts when its delay is normal again.
       member.health =
-          member.health.withCapacity(Capacity.createEmpty(member.observed.delayMillis()));
+          member.health.withCapacity(Capacity.createEmpty(getAvoidedDelayMillis(member.observed)));
     } else {
-      quarantineServer(member, cause == Cause.CRASH);
+      quarantineServer(
+          member,
+          cause == Cause.CRASH || (cause == Cause.SILENCE && budget.isInFailingRack(member)));
     }
   }
 
-  private void quarantineServer(Member member, boolean isCrash) {
-    double factor = 1 + LOST_CAPACITY_QUARANTINES * (1 - member.health.capacity().share());
-    long baseNanos = (long) (factor * (double) config.quarantineNanos());
+  private void quarantineServer(Member member, boolean isTransient) {
     member.health =
         member.health.withQuarantine(
-            member.health.quarantine().addIncident(nowNanos, baseNanos, isCrash));
+            member
+                .health
+                .quarantine()
+                .addIncident(nowNanos, config.quarantineNanos(), isTransient));
   }
 
   private List<Member> selectMembers(Condition... conditions) {

@@ -14,10 +14,13 @@ import java.util.function.BooleanSupplier;
  * @param blockedByOtherRacks whether its log lacks a working server in any other rack
  * @param diskFaulty whether its own disk hangs or fails
  * @param delayMillis its highest recent delay of a write, a timer, a sync or a heartbeat
- * @param lastDelayMillis the same in its last heartbeat alone
- * @param stepDelayMillis the same without writes, whose delay includes their queue
+ * @param medianDelayMillis the median delay of the writes in its last heartbeat
+ * @param stepDelayMillis the highest delay of a timer, a sync or a heartbeat in it
+ * @param backlogMillis see {@link CatchUp#getBacklogMillis}
  * @param cpuPressure the share of the last seconds in which its process could not run
- * @param moveStallNanos for how long its requested moves have made too little progress, or 0
+ * @param recentCpuPressure the same for about its last status
+ * @param hasOutgoingMoves whether it has been asked to release a range that it still owns
+ * @param isWarm whether its process had a log before this one, or has shed load
  * @param leaving whether an operator has asked it to release its ranges
  * @param decommissioned whether it has released all its ranges and replicas
  * @param failedOpen whether another server has just opened a range that this one could not open
@@ -39,12 +42,16 @@ record Observation(
     boolean blockedByOtherRacks,
     boolean diskFaulty,
     int delayMillis,
-    int lastDelayMillis,
+    int medianDelayMillis,
     int stepDelayMillis,
+    int backlogMillis,
     double cpuPressure,
+    double recentCpuPressure,
     double rowsPerSecond,
     int rangeCount,
-    long moveStallNanos,
+    int openingRangeCount,
+    boolean hasOutgoingMoves,
+    boolean isWarm,
     boolean leaving,
     boolean decommissioned,
     boolean failedOpen,

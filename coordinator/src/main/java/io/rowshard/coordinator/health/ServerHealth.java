@@ -10,10 +10,11 @@ public record ServerHealth(
     Condition condition,
     long sinceNanos,
     Capacity capacity,
+    DelayCost delayCost,
     Quarantine quarantine,
     boolean isNearFailure) {
   public static final ServerHealth INITIAL =
-      new ServerHealth(Condition.SERVING, 0, Capacity.FULL, Quarantine.NONE, false);
+      new ServerHealth(Condition.SERVING, 0, Capacity.FULL, DelayCost.NONE, Quarantine.NONE, false);
 
   /** Whether a server makes progress. */
   enum Condition {
@@ -55,18 +56,27 @@ public record ServerHealth(
     return next == condition
         ? this
         : new ServerHealth(
-            next, nowNanos, capacity, getQuarantineIfRegistered(nowNanos), isNearFailure);
+            next,
+            nowNanos,
+            capacity,
+            delayCost,
+            getQuarantineIfRegistered(nowNanos),
+            isNearFailure);
   }
 
   ServerHealth withCapacity(Capacity next) {
-    return new ServerHealth(condition, sinceNanos, next, quarantine, isNearFailure);
+    return new ServerHealth(condition, sinceNanos, next, delayCost, quarantine, isNearFailure);
+  }
+
+  ServerHealth withDelayCost(DelayCost next) {
+    return new ServerHealth(condition, sinceNanos, capacity, next, quarantine, isNearFailure);
   }
 
   ServerHealth withQuarantine(Quarantine next) {
-    return new ServerHealth(condition, sinceNanos, capacity, next, isNearFailure);
+    return new ServerHealth(condition, sinceNanos, capacity, delayCost, next, isNearFailure);
   }
 
   ServerHealth withNearFailure(boolean next) {
-    return new ServerHealth(condition, sinceNanos, capacity, quarantine, next);
+    return new ServerHealth(condition, sinceNanos, capacity, delayCost, quarantine, next);
   }
 }

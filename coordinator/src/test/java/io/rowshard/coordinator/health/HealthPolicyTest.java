@@ -45,7 +45,7 @@ final class HealthPolicyTest {
     HUNG,
     /** Its delay is 2 s. */
     SLOW,
-    /** Its event loop is 400 ms late. */
+    /** Its process runs for a tenth of the time, and its delay is 400 ms. */
     STARVED,
     /** Its delay is 200 ms. */
     LATE,
@@ -98,13 +98,13 @@ final class HealthPolicyTest {
           starved server                  |  6 | 5 STARVED 0                       | 5.6 SEVERE_DELAY 0
           late server                     |  6 | 5 LATE 0                          | 7.0 SHED 0
           briefly late server             |  6 | 5 LATE 0, 6.75 NONE 0             | none
-          slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_70 0, 88.5 FULL 0
-          late again after its return     |  6 | 2 LATE 0, 5.5 NONE 0, 30 LATE 0, 32.75 NONE 0 | 4.0 SHED 0, 9.4 KEEP_70 0, 32.0 SHED 0, 36.6 KEEP_49 0, 137.3 FULL 0
-          slow server releases nothing    |  6 | 5 STUCK 0                         | 7.0 SHED 0, 8.5 SHED_TIMEOUT 0
-          no release under a common load  |  6 | 5 LATE 1-5, 5 STUCK_UNDER_LOAD 0  | 7.0 SHED 0, 10.3 SHED_TIMEOUT 0
+          slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_70 0, 52.4 FULL 0
+          late again after its return     |  6 | 2 LATE 0, 5.5 NONE 0, 30 LATE 0, 32.75 NONE 0 | 4.0 SHED 0, 9.4 KEEP_70 0, 32.0 SHED 0, 36.6 KEEP_64 0, 86.6 FULL 0
+          slow server releases nothing    |  6 | 5 STUCK 0                         | 7.0 SHED 0, 12.8 SEVERE_DELAY 0
+          no release under a common load  |  6 | 5 LATE 1-5, 5 STUCK_UNDER_LOAD 0  | 7.0 SHED 0, 10.9 SEVERE_DELAY 0
           all servers slow                |  6 | 5 SLOW 0-5                        | none
           all servers late                |  6 | 5 LATE 0-5                        | none
-          shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_80 0, 86.0 FULL 0
+          shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_80 0, 51.9 FULL 0
           one after another becomes late  |  8 | 5 LATE 0, 15 LATE 1, 25 SLOW 2, 35 SLOW 3 | 7.0 SHED 0, 17.0 SHED 1, 25.6 SEVERE_DELAY 2, 40.8 SEVERE_DELAY 3
           load saturates a third          | 12 | 5 SLOW 0-3                        | none
           long commit under a common load |  4 | 5 SLOW 0-3, 6 STALLED 0, 10 SLOW 0 | none
@@ -191,7 +191,7 @@ final class HealthPolicyTest {
         addEntry(actionLog, time + eviction.cause(), eviction.serverId());
       }
       for (ScriptedServer server : servers) {
-        String change = server.applyCapacity(state.getHealth(server.id).capacity(), nowMillis);
+        String change = server.applyCapacity(state.getHealth(server.id).capacity());
         if (change != null && !server.evicted) {
           addEntry(actionLog, time + change, server.id);
         }
@@ -237,7 +237,6 @@ final class HealthPolicyTest {
     private int delayMillis;
     private int rangeCount = 20;
     private int recoveryMillis;
-    private int shedMillis;
     private Capacity capacity = Capacity.FULL;
     private boolean evicted;
     private boolean decommissioned;
@@ -307,12 +306,16 @@ final class HealthPolicyTest {
           symptom == Symptom.BLOCKED,
           symptom == Symptom.HUNG,
           delayMillis,
-          /* lastDelayMillis= */ delayMillis,
+          /* medianDelayMillis= */ delayMillis,
           /* stepDelayMillis= */ symptom == Symptom.STARVED ? delayMillis : 10,
+          /* backlogMillis= */ 0,
           /* cpuPressure= */ 0,
+          /* recentCpuPressure= */ symptom == Symptom.STARVED ? 0.9 : 0,
           symptom == Symptom.BUSY ? 50_000 : 50 * rangeCount,
           rangeCount,
-          isStuck() && shedMillis > 0 ? MILLISECONDS.toNanos(nowMillis - shedMillis) : 0,
+          /* openingRangeCount= */ 0,
+          /* hasOutgoingMoves= */ isStuck() && capacity.isShedding(),
+          /* isWarm= */ true,
           /* leaving= */ decommissioned,
           decommissioned,
           /* failedOpen= */ false,
@@ -333,14 +336,13 @@ final class HealthPolicyTest {
     }
 
     /** Returns the name of the change, or null if it has none. */
-    @Nullable String applyCapacity(Capacity next, int nowMillis) {
+    @Nullable String applyCapacity(Capacity next) {
       Capacity previous = capacity;
       capacity = next;
       if (!isStuck() && !decommissioned) {
         rangeCount = (int) Math.round(20 * next.share());
       }
       if (next.isShedding() != previous.isShedding()) {
-        shedMillis = nowMillis;
         return next.isShedding() ? "SHED" : "KEEP_" + Math.round(100 * next.share());
       }
       return next.share() == 1 && previous.share() < 1 ? "FULL" : null;

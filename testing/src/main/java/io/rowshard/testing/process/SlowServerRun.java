@@ -126,9 +126,12 @@ final class SlowServerRun {
             isEvicted,
             p99Millis);
     // After a prompt eviction, the p99 of every second can be below MAX_P99_MILLIS.
+    boolean hasSlowWrite =
+        report.timeline().subList(faultSecond, faultSecond + GRACE_SECONDS).stream()
+            .anyMatch(second -> second.others().latency().maxMillis() >= MAX_P99_MILLIS);
     verify(
-        isEvicted || countSlowSeconds(p99Millis.subList(0, GRACE_SECONDS)) > 0,
-        "the fault neither delayed writes nor caused the server's eviction: %s",
+        (isEvicted && hasSlowWrite) || countSlowSeconds(p99Millis.subList(0, GRACE_SECONDS)) > 0,
+        "the fault delayed no writes: %s",
         result);
     verify(
         report.summary().writeErrorCount() == 0

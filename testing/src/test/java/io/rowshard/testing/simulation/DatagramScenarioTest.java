@@ -1,6 +1,7 @@
 package io.rowshard.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -23,6 +24,8 @@ import java.util.Arrays;
 import java.util.Queue;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A connection delivers each frame once and in order, whatever happens to its datagrams. */
 @ForEachSeed
@@ -194,6 +197,19 @@ class DatagramScenarioTest {
     sendRequests(100, 100);
 
     assertThat(listener.getDatagramCounts().requestCount()).isGreaterThan(90);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A client cannot tell a reply that takes 300 ms from a lost datagram",
+      withExceptions = MultipleFailuresError.class)
+  void serverAsSlowAsTheLongestTimeoutKeepsReceivingDatagrams() {
+    responseDelay = Duration.ofMillis(300);
+
+    sendRequests(100, 100);
+
+    long requestCount = listener.getDatagramCounts().requestCount();
+    assertSoftly(softly -> softly.assertThat(requestCount).isGreaterThan(90));
   }
 
   @Test

@@ -1,0 +1,62 @@
+package io.rowshard.coordinator.health;
+
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
+
+/**
+ * Compares what a slow server's writes wait in sum if it keeps its log with what they wait if it is
+ * evicted. Both costs are a wait multiplied by the time for which it applies, in square seconds.
+ *
+ * @param moveSeconds for how long its ranges have been moving away, multiplied by the share of them
+ *     that remains. The remaining moves are expected to take as long.
+ * @param rangeCount its ranges at the last evaluation
+ * @param excessNanos for how much longer an eviction has been cheaper than dearer, since its delay
+ *     was last normal
+ */
+record DelayCost(double moveSeconds, int rangeCount, long excessNanos) {
+  static final DelayCost NONE = new DelayCost(0, 0, 0);
+
+  /** Planned moves relieve a server after it has run for at least this time. */
+  private static final double MIN_MOVE_RUN_SECONDS = 1;
+
+  /** A planned move takes about this many round trips, syncs and commits in a row. */
+  private static final int MOVE_STEP_COUNT = 8;
+
+  private static final double MIN_RUN_SHARE = 0.05;
+
+  /**
+   * Accounts for {@code elapsedNanos} in which the server sheds load, or has no unfinished move.
+   */
+  DelayCost addMoveTime(Observation server, boolean isShedding, long elapsedNanos) {
+    double remainingShare = Math.min(1, (double) server.rangeCount() / Math.max(1, rangeCount));
+    return new DelayCost(
+        isShedding && server.hasOutgoingMoves()
+            ? moveSeconds * remainingShare + elapsedNanos / 1e9
+            : 0,
+        server.rangeCount(),
+        excessNanos);
+  }
+
+  /** Returns the cost of the server's delay or {@code backlogMillis} until moves relieve it. */
+  double computeStayCost(Observation server, int backlogMillis) {
+    // A read waits for half of the longest step on average.
+    double waitSeconds =
+        Ints.max(server.medianDelayMillis(), server.stepDelayMillis() / 2, backlogMillis) / 1e3;
+    double runShare = Math.max(MIN_RUN_SHARE, 1 - server.recentCpuPressure());
+    double stepSeconds = Math.max(server.stepDelayMillis() / 1e3, server.logStallNanos() / 1e9);
+    return waitSeconds
+        * Doubles.max(moveSeconds, MIN_MOVE_RUN_SECONDS / runShare, MOVE_STEP_COUNT * stepSeconds);
+  }
+
+  /**
+   * Returns the cost of a stall of {@code stallMillis}. The mean write waits half of it, and the
+   * other half stands for the new owners' work.
+   */
+  static double computeEvictionCost(long stallMillis) {
+    return Math.pow(stallMillis / 1e3, 2);
+  }
+
+  DelayCost withExcess(long nanos) {
+    return new DelayCost(moveSeconds, rangeCount, Math.max(0, nanos));
+  }
+}
