@@ -120,10 +120,41 @@ def test_retry_after_the_key_retention_is_refused(
     assert [row.get_counter("cents") for row in client.scan(table, "row")] == [7]
 
 
+@pytest.mark.parametrize("change", ["raised_retention", "new_table"])
+def test_unknown_write_is_not_repeated_after_its_key_is_lost(
+    cluster: Cluster, gateway: Gateway, client: rowshard.Client, table: str, change: str
+) -> None:
+    if change == "raised_retention":
+        cluster.run_command("table", "alter", table, "--idempotency-key-retention=6s", "--yes")
+    with FaultProxy(gateway.port) as proxy, rowshard.Client(proxy.address, timeout=8) as source:
+        writer = source.create_writer()
+        writer.put(table, "other", {"state": "open"}).wait_for_result()
+        proxy.hold_requests()
+        proxy.target_port = find_free_port()
+        writer.increment(table, "row", {"cents": 7})
+        wait_until(lambda: b"cents" in proxy.held_requests)
+        proxy.disconnect_caller()
+        proxy.release_requests()
+        wait_until(lambda: client.get(table, "row"))
+        with pytest.raises(rowshard.FlushError, match="once or not at all"):
+            writer.flush()
+        if change == "raised_retention":
+            cluster.run_command("table", "alter", table, "--idempotency-key-retention=24h", "--yes")
+        else:
+            cluster.run_command("table", "drop", table, "--yes")
+            cluster.run_command("table", "create", table)
+        proxy.target_port = gateway.port
+        writer.increment(table, "row", {"cents": 100}, condition=rowshard.Condition("x", "ABSENT"))
+        writer.close()
+
+    expected_cents = 107 if change == "raised_retention" else 100
+    assert [row.get_counter("cents") for row in client.scan(table, "row")] == [expected_cents]
+
+
 def test_attempt_that_is_delayed_beyond_the_key_retention_has_no_effect(
     cluster: Cluster, client: rowshard.Client, table: str
 ) -> None:
-    cluster.run_command("table", "alter", table, "--idempotency-key-retention=10s", "--yes")
+    """The gateway has cached the earlier retention."""
     with (
         start_gateway(cluster) as gateway,
         FaultProxy(gateway.port) as proxy,
@@ -137,6 +168,7 @@ def test_attempt_that_is_delayed_beyond_the_key_retention_has_no_effect(
         wait_until(lambda: b"cents" in proxy.held_requests)
         proxy.disconnect_caller()
         writer.flush()
+        cluster.run_command("table", "alter", table, "--idempotency-key-retention=10s", "--yes")
         time.sleep(12)
         proxy.release_requests()
         time.sleep(1)

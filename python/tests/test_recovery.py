@@ -37,20 +37,10 @@ def assert_unknown(writer: rowshard.Writer) -> None:
         writer.flush()
 
 
-@pytest.mark.parametrize(
-    "release",
-    [
-        "0.3.0",
-        pytest.param(
-            "0.4.0",
-            marks=pytest.mark.xfail(strict=True, reason="a gateway checks only today's retention"),
-        ),
-    ],
-)
-def test_unknown_write_is_not_repeated_after_its_key_is_lost(release: str) -> None:
+def test_unknown_write_is_not_repeated_through_a_gateway_without_ages() -> None:
     table = KeyedTable()
     with (
-        start_fake_gateway(table.handle_mutation, release) as address,
+        start_fake_gateway(table.handle_mutation, "0.3.0") as address,
         rowshard.Client(address, timeout=3) as client,
         client.create_writer() as writer,
     ):

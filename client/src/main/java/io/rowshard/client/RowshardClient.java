@@ -129,12 +129,11 @@ public final class RowshardClient implements AutoCloseable {
   }
 
   /**
-   * For the gateway: returns the key retention of {@code table} by the cached map, or the default
-   * if there is no such table. The map is fetched first if it lacks the table, or {@code
-   * mustRefresh}.
+   * For the gateway: returns the key history of {@code table} by the cached map, or the default if
+   * there is no such table. The map is fetched first if it lacks the table, or {@code mustRefresh}.
    */
-  public Duration findKeyRetention(String table, boolean mustRefresh) {
-    return Blocking.awaitRead(core.getAdmin().findKeyRetention(table, mustRefresh));
+  public KeyHistory findKeyHistory(String table, boolean mustRefresh) {
+    return Blocking.awaitRead(core.getAdmin().findKeyHistory(table, mustRefresh));
   }
 
   /** Returns whether the quota of {@code table} would now block a {@link #write} to it. */

@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
+import io.rowshard.client.KeyHistory;
 import io.rowshard.client.RowshardClient;
 import io.rowshard.client.RowshardException;
 import io.rowshard.gateway.v1.Mutation;
@@ -24,14 +26,19 @@ final class KeyDeadlines {
   /** The longest delivery timeout is an hour, so that ends a write before any later deadline. */
   private static final long MAX_DEADLINE_MILLIS = Duration.ofHours(2).toMillis();
 
+  /** After such a delay, another gateway's retry of a first attempt can have lost its key. */
+  private static final long MAX_DELAY_WITHOUT_REFRESH_MILLIS = 1_000;
+
   private final RowshardClient client;
   private final boolean hasSendTime;
-  private final boolean hasRetry;
+
+  /** Whether the table may have lost a key of this request since the client's last map. */
+  private final boolean needsRefresh;
 
   /** The {@link System#nanoTime} at or before which the caller sent the request. */
   private final long sendNanos;
 
-  private final Map<String, Duration> retentionsByTable = new HashMap<>();
+  private final Map<String, KeyHistory> historiesByTable = new HashMap<>();
 
   /** Once no server has answered, the request's other mutations do not each wait for one. */
   private @Nullable RowshardException lookupFailure;
@@ -39,12 +46,14 @@ final class KeyDeadlines {
   KeyDeadlines(RowshardClient client, WriteRequest request, long streamStartNanos) {
     this.client = client;
     hasSendTime = request.hasSendTimeMillis();
-    hasRetry = request.getMutationsList().stream().anyMatch(Mutation::hasRetryAgeMillis);
     long streamAgeMillis = NANOSECONDS.toMillis(System.nanoTime() - streamStartNanos);
     long sendMillis = hasSendTime ? request.getSendTimeMillis() : streamAgeMillis;
     sendNanos =
         streamStartNanos
             + MILLISECONDS.toNanos(Longs.constrainToRange(sendMillis, 0, streamAgeMillis));
+    needsRefresh =
+        streamAgeMillis - sendMillis > MAX_DELAY_WITHOUT_REFRESH_MILLIS
+            || request.getMutationsList().stream().anyMatch(Mutation::hasRetryAgeMillis);
   }
 
   /**
@@ -59,32 +68,30 @@ final class KeyDeadlines {
     if (mutation.getIdempotencyKey().isEmpty() || !(hasSendTime || mutation.hasRetryAgeMillis())) {
       return OptionalLong.empty();
     }
-    Duration retention =
-        retentionsByTable.computeIfAbsent(mutation.getTable(), this::findRetention);
+    KeyHistory history = historiesByTable.computeIfAbsent(mutation.getTable(), this::findHistory);
     long nowNanos = System.nanoTime();
-    // The last quarter allows for the differences among the servers' clocks.
-    long limitMillis = retention.toMillis() / 4 * 3;
     long delayMillis = NANOSECONDS.toMillis(nowNanos - sendNanos);
-    if (limitMillis - delayMillis <= ageMillis) {
+    long remainingMillis =
+        history.computeRemainingMillis(LongMath.saturatedAdd(ageMillis, delayMillis));
+    if (remainingMillis <= 0) {
       throw new RowshardException(
           mutation.hasRetryAgeMillis() ? ErrorCode.KEY_EXPIRED : ErrorCode.TIMEOUT,
           ("retry_age_millis=%d and delay_millis=%d exceed 3/4 of the idempotency key retention of"
-                  + " table=%s, which is %d ms, so another attempt could go undetected")
-              .formatted(ageMillis, delayMillis, mutation.getTable(), retention.toMillis()));
+                  + " table=%s, which is %d ms, or of an earlier one, or precede its creation, so"
+                  + " another attempt could go undetected")
+              .formatted(ageMillis, delayMillis, mutation.getTable(), history.retentionMillis()));
     }
-    long remainingMillis = limitMillis - delayMillis - ageMillis;
     return remainingMillis > MAX_DEADLINE_MILLIS
         ? OptionalLong.empty()
         : OptionalLong.of(nowNanos + MILLISECONDS.toNanos(remainingMillis));
   }
 
-  private Duration findRetention(String table) {
+  private KeyHistory findHistory(String table) {
     if (lookupFailure != null) {
       throw lookupFailure;
     }
     try {
-      // The retention may have been shortened since the client's last map.
-      return client.findKeyRetention(table, /* mustRefresh= */ hasRetry);
+      return client.findKeyHistory(table, needsRefresh);
     } catch (RowshardException e) {
       lookupFailure = e;
       throw e;

@@ -2,6 +2,7 @@ package io.rowshard.client.internal;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import io.rowshard.client.Delete;
 import io.rowshard.client.Mutation;
 import io.rowshard.client.Put;
@@ -34,10 +35,15 @@ public final class Repetition {
 
   private final boolean isSafeToRepeat;
   private final boolean hasIdempotencyKey;
+  private final boolean hasEventTime;
+
+  /** With a key: the earlier repetitions that have ended as unknown, oldest first. */
+  private final ImmutableSet<UnknownWrite> predecessors;
+
   private @Nullable WriteResult duplicateResult;
   private @Nullable WriteException failure;
 
-  Repetition(Object lock, Repetitions source, Mutation mutation) {
+  Repetition(Object lock, Repetitions source, Mutation mutation, @Nullable Repetition previous) {
     this.lock = lock;
     this.source = source;
     isSafeToRepeat =
@@ -45,10 +51,12 @@ public final class Repetition {
             && (mutation instanceof Put
                 || (mutation instanceof Delete delete && delete.getRanges().isEmpty()));
     hasIdempotencyKey = mutation.getIdempotencyKey() != null;
+    hasEventTime = mutation.getEventTimeMillis() != Mutation.NO_TIMESTAMP;
+    predecessors = previous == null ? ImmutableSet.of() : previous.listKeyedUnknownWrites();
   }
 
   static Repetition forFailure(Object lock, Repetitions source, WriteException failure) {
-    Repetition repetition = new Repetition(lock, source, failure.getMutation());
+    Repetition repetition = new Repetition(lock, source, failure.getMutation(), null);
     repetition.isBuffered = true;
     repetition.failure = failure;
     return repetition;
@@ -65,6 +73,27 @@ public final class Repetition {
     }
   }
 
+  /**
+   * Returns the oldest predecessor that may have been applied, if only the key's retention keeps
+   * this write from applying it again. The servers check that for an event time. Thread-safe.
+   */
+  public @Nullable UnknownWrite findUndecidedWrite() {
+    return hasEventTime
+        ? null
+        : predecessors.stream()
+            .filter(unknown -> unknown.getStatus() != WriteStatus.NOT_APPLIED)
+            .findFirst()
+            .orElse(null);
+  }
+
+  private ImmutableSet<UnknownWrite> listKeyedUnknownWrites() {
+    return hasIdempotencyKey
+            && failure != null
+            && failure.getNonce() instanceof UnknownWrite unknown
+        ? ImmutableSet.<UnknownWrite>builder().addAll(predecessors).add(unknown).build()
+        : predecessors;
+  }
+
   /** Must be called on the loop, after {@link #recordOutcome}. Idempotent. */
   public void finishDuplicates(CallbackDispatcher dispatcher) {
     for (Duplicate duplicate; (duplicate = duplicates.peek()) != null; duplicates.remove()) {
@@ -77,6 +106,12 @@ public final class Repetition {
    * Returns null if that write must be sent.
    */
   @Nullable CompletableFuture<WriteResult> tryAddDuplicate(Batch batch) {
+    for (UnknownWrite unknown : listKeyedUnknownWrites()) {
+      WriteResult result = unknown.getResult();
+      if (result != null) {
+        return CompletableFuture.completedFuture(result.toDuplicate());
+      }
+    }
     if (!isBuffered) {
       return null;
     }

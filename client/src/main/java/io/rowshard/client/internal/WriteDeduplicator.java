@@ -45,7 +45,7 @@ final class WriteDeduplicator {
         if (duplicate != null) {
           return duplicate;
         }
-        Repetition repetition = new Repetition(clientId, source, mutation);
+        Repetition repetition = new Repetition(clientId, source, mutation, latest);
         write.repetition = repetition;
         source.latestByClient.put(clientId, repetition);
         admission = buffer.add(write, mayExceedCapacity);

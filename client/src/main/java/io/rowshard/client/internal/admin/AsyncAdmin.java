@@ -1,12 +1,10 @@
 package io.rowshard.client.internal.admin;
 
 import io.rowshard.client.Admin;
+import io.rowshard.client.KeyHistory;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.client.internal.Operations;
 import io.rowshard.client.internal.routing.Cluster;
-import io.rowshard.protocol.Limits;
-import io.rowshard.protocol.proto.TableInfo;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -21,10 +19,12 @@ public final class AsyncAdmin
         AsyncPurgeCommands,
         AsyncClusterCommands,
         AsyncReplicaCommands {
+  private final Supplier<Cluster> cluster;
   private final CommandRunner runner;
   private final AsyncReplications replications;
 
   public AsyncAdmin(ClientContext context, Supplier<Cluster> cluster, Operations operations) {
+    this.cluster = cluster;
     runner = new CommandRunner(context, cluster, operations);
     replications = new AsyncReplications(this, cluster, runner.getServerCalls());
   }
@@ -34,23 +34,18 @@ public final class AsyncAdmin
     return runner;
   }
 
-  /** See {@link io.rowshard.client.RowshardClient#findKeyRetention}. */
-  public CompletableFuture<Duration> findKeyRetention(String table, boolean mustRefresh) {
+  /** See {@link io.rowshard.client.RowshardClient#findKeyHistory}. */
+  public CompletableFuture<KeyHistory> findKeyHistory(String table, boolean mustRefresh) {
     return runner.runOperation(
         "the lookup of table=" + table,
         operation -> {
+          Runnable finish = () -> operation.complete(cluster.get().computeKeyHistory(table));
           if (mustRefresh || runner.getCache().getTable(table) == null) {
-            operation.refreshMap(null, () -> operation.complete(getKeyRetention(table)));
+            operation.refreshMap(null, finish);
           } else {
-            operation.complete(getKeyRetention(table));
+            finish.run();
           }
         });
-  }
-
-  private Duration getKeyRetention(String table) {
-    TableInfo info = runner.getCache().getTable(table);
-    long millis = info == null ? 0 : info.getOptions().getIdempotencyKeyRetentionMillis();
-    return Duration.ofMillis(millis == 0 ? Limits.DEFAULT_KEY_RETENTION_MILLIS : millis);
   }
 
   public AsyncReplications getReplications() {

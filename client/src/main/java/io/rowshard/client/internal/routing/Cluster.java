@@ -1,6 +1,11 @@
 package io.rowshard.client.internal.routing;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.rowshard.client.KeyHistory;
 import io.rowshard.client.internal.ClientContext;
+import io.rowshard.protocol.cluster.TableExpiry;
+import io.rowshard.protocol.proto.TableInfo;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.Network;
@@ -74,5 +79,13 @@ public record Cluster(
         new ServerChannels(context.loop(), clusterNetwork, bootstrapServers, cache);
     return new Cluster(
         cache, channels, clock, new Locator(context, cache, channels, clock), firstTableIds);
+  }
+
+  /** Returns the key history of {@code table} by the cached map, or that of a default table. */
+  public KeyHistory computeKeyHistory(String table) {
+    TableInfo info = requireNonNullElse(cache.getTable(table), TableInfo.getDefaultInstance());
+    return new KeyHistory(
+        TableExpiry.getKeyRetentionMillis(info),
+        clock.computeAgeMillis(info.getKeysExpiredBeforeMillis()) / 4 * 3);
   }
 }

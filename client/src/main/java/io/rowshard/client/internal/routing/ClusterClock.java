@@ -39,6 +39,12 @@ public final class ClusterClock {
     return deadlineMillis < time.getMillis();
   }
 
+  /** Returns the time since {@code timeMillis}, or infinity if that is 0 or in the future. */
+  long computeAgeMillis(long timeMillis) {
+    long ageMillis = time.getMillis() - timeMillis;
+    return timeMillis == 0 || ageMillis < 0 ? Long.MAX_VALUE : ageMillis;
+  }
+
   /** Returns whether a server has reported the cluster time, which every deadline requires. */
   public boolean isSet() {
     return time.isSet();

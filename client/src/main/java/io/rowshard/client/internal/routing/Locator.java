@@ -180,6 +180,11 @@ public final class Locator {
     return waiters.add(table, needsCurrentMap, deadlineNanos);
   }
 
+  /** Returns whether a server has answered a fetch since {@code startNanos}. */
+  public boolean hasResponseSince(long startNanos) {
+    return lastResponseNanos >= startNanos;
+  }
+
   /** Makes later refreshes wait for a map that reflects an administrative command. */
   public void requireVersion(long version) {
     minVersion = Math.max(minVersion, version);

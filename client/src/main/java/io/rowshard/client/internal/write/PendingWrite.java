@@ -44,6 +44,9 @@ public final class PendingWrite extends Completion<WriteResult> {
   /** Set if this writes a failure's mutation. Null once finished. */
   public @Nullable Repetition repetition;
 
+  /** Of a copy: the earlier write whose key's retention has set {@link #callerExpiryNanos}. */
+  @Nullable UnknownWrite limitingWrite;
+
   /** Whether the failure is counted, and its listener call is queued. */
   boolean isFailureAnnounced;
 

@@ -2,8 +2,10 @@ package io.rowshard.client.internal.write;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.rowshard.client.ErrorCode;
+import io.rowshard.client.KeyHistory;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
@@ -131,6 +133,20 @@ final class PendingWriteTracker {
     }
   }
 
+  /** Ends the attempts of a copy before its table can have lost the key of {@code unknown}. */
+  void limitCopy(PendingWrite copy, UnknownWrite unknown, KeyHistory history) {
+    long nowNanos = context.getNowNanos();
+    long remainingNanos =
+        MILLISECONDS.toNanos(
+            history.computeRemainingMillis(NANOSECONDS.toMillis(nowNanos - unknown.enqueueNanos)));
+    if (remainingNanos < copy.getExpiryNanos(context.deliveryTimeoutNanos()) - nowNanos) {
+      writesByCallerExpiry.remove(copy);
+      copy.callerExpiryNanos = nowNanos + remainingNanos;
+      copy.limitingWrite = unknown;
+      indexCallerExpiry(copy);
+    }
+  }
+
   /** Returns the pending write that times out first. */
   @Nullable PendingWrite findFirstExpiringWrite() {
     if (oldest == null || writesByCallerExpiry.isEmpty()) {
@@ -163,6 +179,9 @@ final class PendingWriteTracker {
   /** Finishes a write that a server reported as saved. */
   void completeAsSaved(PendingWrite write, WriteResult result) {
     if (write.resolveTarget != null) {
+      if (write.resolveTarget.hasIdempotencyKey && result.isApplied()) {
+        write.resolveTarget.result = result;
+      }
       finishResolve(
           write,
           write.resolveTarget,
@@ -188,6 +207,16 @@ final class PendingWriteTracker {
     recordUnanswered(write);
     if (write.resolveTarget != null) {
       finishResolve(write, write.resolveTarget, WriteStatus.UNKNOWN);
+    } else if (write.unansweredCount == 0
+        && write.limitingWrite != null
+        && write.callerExpiryNanos <= context.getNowNanos()) {
+      finishFailure(
+          write,
+          WriteStatus.UNKNOWN,
+          ErrorCode.KEY_EXPIRED,
+          "an earlier write of this mutation may have been applied, and its table may have lost the"
+              + " idempotency key since; only resolve can decide it",
+          write.limitingWrite);
     } else if (write.unansweredCount == 0) {
       finishFailure(write, WriteStatus.NOT_APPLIED, code, reason, null);
     } else if (write.type.isReadModifyWrite() && write.queue != null) {
@@ -280,7 +309,7 @@ final class PendingWriteTracker {
             status, code, write.getMutation(), write.getMutationIdentity(), reason, unknown);
     Repetitions.trackRepetitions(failure, write.repetition, failureLog);
     write.setOutcome(null, failure);
-    if (unknown != null) {
+    if (unknown != null && unknown != write.limitingWrite) {
       requireNonNull(write.queue).addUnknownWrite(unknown);
     }
     publishOutcome(write);

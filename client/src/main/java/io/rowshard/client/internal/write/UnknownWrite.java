@@ -2,7 +2,9 @@ package io.rowshard.client.internal.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rowshard.client.WriteResult;
 import io.rowshard.client.WriteStatus;
+import io.rowshard.client.internal.read.RowDecoder;
 import io.rowshard.protocol.client.MutationType;
 import io.rowshard.protocol.client.RangeEpoch;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,10 @@ public final class UnknownWrite {
   final long deadlineMillis;
   final long expiryNanos;
   final RangeEpoch firstEpoch;
+  final boolean hasIdempotencyKey;
+
+  /** The columns of an increment with an idempotency key, which its result needs. */
+  final byte @Nullable [][] counterColumns;
 
   /**
    * The queue that lists this write. Once it is null, the server may have discarded the outcome,
@@ -31,6 +37,9 @@ public final class UnknownWrite {
   public @Nullable RangeQueue queue;
 
   volatile WriteStatus status = WriteStatus.UNKNOWN;
+
+  /** The result of a saved write with an idempotency key, for its copies. Precedes the status. */
+  volatile @Nullable WriteResult result;
 
   /** The resolve in progress. A second one could acknowledge the outcome that the first reads. */
   @Nullable CompletableFuture<WriteStatus> resolution;
@@ -44,10 +53,20 @@ public final class UnknownWrite {
     this.deadlineMillis = write.deadlineMillis;
     this.expiryNanos = expiryNanos;
     this.firstEpoch = requireNonNull(write.firstEpoch);
+    hasIdempotencyKey = write.getMutation().getIdempotencyKey() != null;
+    counterColumns =
+        hasIdempotencyKey && type == MutationType.INCREMENT
+            ? RowDecoder.getColumns(write.getEncoding())
+            : null;
   }
 
   /** Returns {@code UNKNOWN} until the final status is decided. Thread-safe. */
   public WriteStatus getStatus() {
     return status;
+  }
+
+  /** Returns null unless the write has an idempotency key and is known as saved. Thread-safe. */
+  public @Nullable WriteResult getResult() {
+    return result;
   }
 }

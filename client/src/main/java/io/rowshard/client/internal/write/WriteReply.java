@@ -91,19 +91,23 @@ final class WriteReply {
           result.isApplied(),
           isDuplicate);
     }
-    if (write.type != MutationType.INCREMENT || isResultPurged(index)) {
+    byte[][] columns = findCounterColumns(write);
+    if (columns == null || getPayloadLength(index) != columns.length * Long.BYTES) {
       return isDuplicate ? EMPTY_DUPLICATE : WriteResult.EMPTY;
     }
-    byte[][] values = new byte[write.columnCount][];
+    byte[][] values = new byte[columns.length][];
     for (int i = 0; i < values.length; i++) {
       values[i] = ByteBufUtil.getBytes(body, getPayloadOffset(index) + i * Long.BYTES, Long.BYTES);
     }
     return new WriteResult(
-        RowDecoder.getColumns(write.getEncoding()),
-        values,
-        Mutation.NO_TIMESTAMP,
-        /* isApplied= */ true,
-        isDuplicate);
+        columns, values, Mutation.NO_TIMESTAMP, /* isApplied= */ true, isDuplicate);
+  }
+
+  private static byte @Nullable [][] findCounterColumns(PendingWrite write) {
+    if (write.resolveTarget != null) {
+      return write.resolveTarget.counterColumns;
+    }
+    return write.type == MutationType.INCREMENT ? RowDecoder.getColumns(write.getEncoding()) : null;
   }
 
   private boolean isResultPurged(int index) {

@@ -66,6 +66,7 @@ final class WriteRouter {
   }
 
   private final ClientContext context;
+  private final Cluster cluster;
   private final Locator locator;
   private final LocationCache cache;
   private final PendingWriteTracker tracker;
@@ -91,6 +92,7 @@ final class WriteRouter {
       WriteSender sender,
       Runnable stepRequester) {
     this.context = context;
+    this.cluster = cluster;
     this.tracker = tracker;
     this.stalls = stalls;
     this.sender = sender;
@@ -106,9 +108,14 @@ final class WriteRouter {
   void routeWrite(PendingWrite write) {
     String table = write.table;
     TableRoutes routes = lookupsByTable.containsKey(table) ? null : locator.getRoutes(table);
-    if (routes == null) {
+    UnknownWrite original = write.repetition == null ? null : write.repetition.findUndecidedWrite();
+    // Such a copy relies on the key retention, which may have changed since the last map.
+    if (routes == null || (original != null && !locator.hasResponseSince(write.enqueueNanos))) {
       getLookup(table).writes.add(write);
     } else {
+      if (original != null) {
+        tracker.limitCopy(write, original, cluster.computeKeyHistory(table));
+      }
       RangeQueue range = getQueue(table, routes, write.findRange(routes));
       range.add(write);
       sender.handleNewWrite(range, write);
