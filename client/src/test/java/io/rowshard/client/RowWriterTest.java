@@ -187,7 +187,7 @@ final class RowWriterTest {
   }
 
   @Test
-  void thrownFailureIsReleased() {
+  void thrownFailureIsReleased() throws InterruptedException {
     awaitOutcome(writer.write(failing));
     var failure =
         new WeakReference<>(
@@ -195,6 +195,8 @@ final class RowWriterTest {
     writer.write(createIncrement("a")).join(); // The dispatcher retains its last future.
 
     for (int i = 0; i < 100 && failure.get() != null; i++) {
+      // Continuous collections can starve a worker that has not returned from the delivery yet.
+      Thread.sleep(i);
       System.gc();
     }
 

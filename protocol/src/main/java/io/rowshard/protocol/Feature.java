@@ -49,6 +49,8 @@ public enum Feature {
   QUOTAS(ClusterVersion.V2),
   /** Manifests, cursors, tables and loss bounds record the times that bound a loss. */
   LOSS_TIMES(ClusterVersion.V3),
+  /** A table's entry has the time of its creation. */
+  TABLE_CREATION_TIMES(ClusterVersion.V3),
   /** A standby stops applying changes before its replication is deleted. */
   STANDBY_DELETION(ClusterVersion.V3),
   /** A standby stores how its primary's expiry time and cutoffs differ from its own. */

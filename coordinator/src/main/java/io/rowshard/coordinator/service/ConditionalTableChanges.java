@@ -129,8 +129,7 @@ final class ConditionalTableChanges {
     TableCommands.setSchema(info, change.getSchema(), change.getColumnPrefixesList());
     List<ByteString> splitKeys = change.getPreservesSplits() ? listSplitKeys(table) : List.of();
     tables.dropTable(table);
-    Table successor =
-        metadata.putTable(info.setTableId(metadata.allocateTableId()), NO_CREATION_TOKEN);
+    Table successor = metadata.putTable(tables.assignIdentity(info), NO_CREATION_TOKEN);
     assigner.createRanges(successor, splitKeys);
     unpublishedTables.add(successor);
     LOG.info("Truncated table '{}' to {} empty ranges", info.getName(), successor.ranges.size());

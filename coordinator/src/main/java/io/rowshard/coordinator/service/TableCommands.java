@@ -112,7 +112,14 @@ final class TableCommands {
 
   /** Stores a table under a new ID. The caller creates its ranges. */
   Table addTable(TableInfo.Builder info, long token) {
-    return metadata.putTable(info.clearUnpublished().setTableId(metadata.allocateTableId()), token);
+    return metadata.putTable(assignIdentity(info.clearUnpublished()), token);
+  }
+
+  /** Gives {@code info} a new ID and its creation time. */
+  TableInfo.Builder assignIdentity(TableInfo.Builder info) {
+    boolean storesTime = metadata.getClusterVersion().isEnabled(Feature.TABLE_CREATION_TIMES);
+    return info.setTableId(metadata.allocateTableId())
+        .setCreatedMillis(storesTime ? metadata.getExpiryTimeMillis() : 0);
   }
 
   void requireServer() throws RpcException {

@@ -2,6 +2,7 @@ package io.rowshard.client.internal.routing;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.math.LongMath;
 import io.rowshard.client.KeyHistory;
 import io.rowshard.client.internal.ClientContext;
 import io.rowshard.protocol.cluster.TableExpiry;
@@ -86,6 +87,11 @@ public record Cluster(
     TableInfo info = requireNonNullElse(cache.getTable(table), TableInfo.getDefaultInstance());
     return new KeyHistory(
         TableExpiry.getKeyRetentionMillis(info),
-        clock.computeAgeMillis(info.getKeysExpiredBeforeMillis()) / 4 * 3);
+        Math.min(
+            clock.computeAgeMillis(info.getKeysExpiredBeforeMillis()) / 4 * 3,
+            // The margin errs towards the retry of a write that has followed the creation at once.
+            LongMath.saturatedAdd(
+                clock.computeAgeMillis(info.getCreatedMillis()),
+                ClusterClock.DEADLINE_MARGIN_MILLIS)));
   }
 }

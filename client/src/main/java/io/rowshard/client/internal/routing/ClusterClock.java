@@ -15,7 +15,7 @@ public final class ClusterClock {
    * write may apply for 2 s after its timeout. The other second is for a server whose estimate is
    * behind this one.
    */
-  private static final long DEADLINE_MARGIN_MILLIS = 1_000;
+  static final long DEADLINE_MARGIN_MILLIS = 1_000;
 
   private final TimeEstimate time;
   private long unansweredDeadlineMillis;
