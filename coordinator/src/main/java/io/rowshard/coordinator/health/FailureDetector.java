@@ -125,7 +125,11 @@ public final class FailureDetector {
     contact.lastContactNanos = nowNanos;
     contact.heartbeat = heartbeat.toBuilder().clearRangeLoads().build();
     if (LOG.isTraceEnabled()) {
-      LOG.trace("Heartbeat of server {}: {}", server, describeLoad(server));
+      LOG.trace(
+          "Heartbeat of server {}: send_nanos={} {}",
+          server,
+          heartbeat.getSendNanos(),
+          describeLoad(server));
     }
     contact.isLogStalled =
         MILLISECONDS.toNanos(heartbeat.getLogStallMillis())
