@@ -1,7 +1,5 @@
 package io.rowshard.server.lifecycle;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rowshard.runtime.EventLoop;
 import io.rowshard.server.range.Range;
 import io.rowshard.server.write.Flusher;
@@ -14,16 +12,14 @@ import java.util.Map;
  * repaired. The flushes start after {@code delayNanos}, which leaves the first seconds to the
  * recoveries and the clients' backlog, and spread over twice that time.
  *
- * <p>A flush that falls due while the server is catching up gets a new random time in the rest of
- * that period. The flushes are thus spread evenly over whatever remains after the catch-up.
+ * <p>They do not wait for a {@link CatchUpMonitor catch-up}. The memtables would grow meanwhile,
+ * and their flushes in the remaining seconds would cause a second backlog.
  */
 final class ReplayFlusher {
-  private record Schedule(long dueNanos, long deadlineNanos) {}
-
   private final EventLoop loop;
   private final Flusher flusher;
   private final long delayNanos;
-  private final Map<Range, Schedule> schedules = new LinkedHashMap<>();
+  private final Map<Range, Long> dueNanosByRange = new LinkedHashMap<>();
 
   ReplayFlusher(EventLoop loop, Flusher flusher, long delayNanos) {
     this.loop = loop;
@@ -34,37 +30,27 @@ final class ReplayFlusher {
   /** Schedules a flush of a range that has just opened, if it has an unflushed replay. */
   void addOpenedRange(Range range) {
     if (range.getLogPosition().getUnflushedReplay() != null) {
-      long nowNanos = loop.getMonotonicNanos();
-      scheduleFlush(range, nowNanos + delayNanos, nowNanos + 3 * delayNanos);
+      long jitterNanos = loop.getRandom().nextLong(2 * delayNanos);
+      dueNanosByRange.put(range, loop.getMonotonicNanos() + delayNanos + jitterNanos);
     }
-  }
-
-  private void scheduleFlush(Range range, long startNanos, long deadlineNanos) {
-    long dueNanos = startNanos + loop.getRandom().nextLong(deadlineNanos - startNanos);
-    schedules.put(range, new Schedule(dueNanos, deadlineNanos));
   }
 
   /** Removes a dropped range. */
   void remove(Range range) {
-    schedules.remove(range);
+    dueNanosByRange.remove(range);
   }
 
   /** Requests the flushes that are due and that no other cause has made. Call it periodically. */
-  void requestFlushes(boolean isCatchingUp) {
+  void requestFlushes() {
     long nowNanos = loop.getMonotonicNanos();
     List<Range> dueRanges =
-        schedules.entrySet().stream()
-            .filter(entry -> entry.getValue().dueNanos <= nowNanos)
+        dueNanosByRange.entrySet().stream()
+            .filter(entry -> entry.getValue() <= nowNanos)
             .map(Map.Entry::getKey)
             .toList();
     for (Range range : dueRanges) {
-      long deadlineNanos = requireNonNull(schedules.remove(range)).deadlineNanos;
-      if (range.getLogPosition().getUnflushedReplay() == null) {
-        continue;
-      }
-      if (isCatchingUp && nowNanos < deadlineNanos) {
-        scheduleFlush(range, nowNanos, deadlineNanos);
-      } else {
+      dueNanosByRange.remove(range);
+      if (range.getLogPosition().getUnflushedReplay() != null) {
         flusher.flush(range, () -> {});
       }
     }
