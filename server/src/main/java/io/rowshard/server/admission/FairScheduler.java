@@ -86,7 +86,7 @@ public final class FairScheduler {
   public void submit(Task task) {
     boolean canRunNow =
         isStartingRequest
-            ? task.clientFlow.isCheap && task.rangeFlow.isCheap
+            ? !task.clientFlow.isExpensive() && task.rangeFlow.isCheap
             : !hasBacklog() && capacity.permitsStep(false);
     Status status = canRunNow ? runStep(task) : Status.RUNNABLE;
     scheduleSlice();

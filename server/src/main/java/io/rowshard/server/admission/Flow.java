@@ -13,14 +13,21 @@ public final class Flow {
   /** Whether the flow's steps take less than a quantum. A new flow has yet to show that. */
   boolean isCheap;
 
+  private boolean hasRunStep;
   private boolean wasLastStepSlow;
 
   /** For a range, how many of its latest steps in succession each took longer than a slice. */
   long overrunCount;
 
+  /** Returns whether the flow has shown that it is not cheap. */
+  boolean isExpensive() {
+    return hasRunStep && !isCheap;
+  }
+
   /** A single slow step may be a pause of the process, so a cheap flow stays cheap after it. */
   void recordStep(boolean isSlow) {
     isCheap = !isSlow || (isCheap && !wasLastStepSlow);
+    hasRunStep = true;
     wasLastStepSlow = isSlow;
   }
 }

@@ -39,8 +39,12 @@ final class IntakeQueueTest {
   private void submitTask(long stepNanos) {
     ClientAccount client = createClient(BURST_TABLE_ID);
     client.getWriteFlow().isCheap = true;
+    submitTask(client, client.getWriteFlow(), stepNanos);
+  }
+
+  private void submitTask(ClientAccount client, Flow rangeFlow, long stepNanos) {
     Task task =
-        new Task(client, client.getWriteFlow(), client.getWriteFlow()) {
+        new Task(client, client.getWriteFlow(), rangeFlow) {
           @Override
           protected Status runStep(long deadlineNanos) {
             stepCount++;
@@ -95,6 +99,28 @@ final class IntakeQueueTest {
 
     simulation.runUntil(() -> startedTableIds.size() == 100);
     assertThat(budget.requests().getUsedBytes()).isZero();
+  }
+
+  @Test
+  void batchesOfANewClientRunAtOnceUntilTheyProveExpensive() {
+    ClientAccount client = createClient(BURST_TABLE_ID);
+    List<Integer> stepCounts = new ArrayList<>();
+    Runnable starter =
+        () -> {
+          for (long stepNanos : new long[] {1, REQUEST_NANOS, REQUEST_NANOS, 1}) {
+            Flow rangeFlow = new Flow();
+            rangeFlow.isCheap = true;
+            int previousCount = stepCount;
+            submitTask(client, rangeFlow, stepNanos);
+            stepCounts.add(stepCount - previousCount);
+          }
+        };
+
+    assertThat(admission.tryQueueRequest(client, credits.startRequest(client, 100), starter))
+        .isTrue();
+    simulation.runUntil(() -> !stepCounts.isEmpty());
+
+    assertThat(stepCounts).containsExactly(1, 1, 1, 0);
   }
 
   @Test
