@@ -46,6 +46,10 @@ public final class MonitoredServer {
   private boolean isWatched;
   private boolean isProbeInFlight;
   private long nextProbeNanos;
+
+  /** Whether the last connection attempt was refused. */
+  private boolean wasPortClosed;
+
   private long lastFrameCount;
   private long lastPendingBytes;
   private int silentCheckCount;
@@ -109,6 +113,7 @@ public final class MonitoredServer {
     if (!getChannel().isOpen() && RetrySchedule.getPermanentCode(failure) == null) {
       lastFailure = failure.getMessage();
       boolean isPortClosed = RpcException.getCode(failure) == Code.CONNECTION_REFUSED;
+      wasPortClosed = isPortClosed;
       if (!state.needsProbe()) {
         probes.recordProgress();
         nextProbeNanos = isPortClosed ? chooseProbeNanos(failure, context.getNowNanos()) : 0;
@@ -246,12 +251,21 @@ public final class MonitoredServer {
     context
         .loop()
         .observe(
-            getChannel().call(Methods.GET, PROBE, probes.getRequestTimeoutNanos()),
+            getChannel().call(Methods.GET, PROBE, getProbeTimeoutNanos()),
             response -> {
               isProbeInFlight = false;
               recordProbeReply();
             },
             failure -> handleProbeFailure(failure, sendNanos));
+  }
+
+  /**
+   * A server whose port was closed is starting when it accepts a probe, and all its clients connect
+   * at once. A second connection would queue behind them, and cost it a second handshake.
+   */
+  private long getProbeTimeoutNanos() {
+    return Math.max(
+        probes.getRequestTimeoutNanos(), wasPortClosed ? context.deliveryTimeoutNanos() / 3 : 0);
   }
 
   private void recordProbeReply() {
@@ -265,6 +279,7 @@ public final class MonitoredServer {
       recordProbeReply(); // A permanent failure is left for the waiting requests to report.
     } else if (state.needsProbe()) {
       lastFailure = failure.getMessage();
+      wasPortClosed = RpcException.getCode(failure) == Code.CONNECTION_REFUSED;
       nextProbeNanos = chooseProbeNanos(failure, sendNanos);
       handleEvent(Event.CONNECT_FAILURE);
       monitor.checkNow();
