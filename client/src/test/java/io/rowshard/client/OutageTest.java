@@ -13,6 +13,7 @@ import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.protocol.rpc.RpcException.Code;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
+import io.rowshard.simulator.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -239,6 +240,62 @@ class OutageTest {
     owner.maxCreditBytes = 50_000;
     test.await(refusedWrite);
     test.await(youngerWrite);
+  }
+
+  @Test
+  void overloadedRowReplacesTheWaitingCreditRequestOfYoungerRows() {
+    test.await(client.write(new Put("wide", encode("001")).add("c", new byte[1])));
+    FakeServer owner = test.getServer(1);
+    owner.windowBytes = 1_000;
+    test.await(client.write(new Put("wide", encode("001")).add("c", new byte[1])));
+    owner.replyDelay = ofSeconds(2);
+    owner.admission = batch -> WriteOutcome.OVERLOADED;
+    byte[] oldKey = encode("%03d".formatted(1 + SERVER_COUNT));
+    var unusedOldWrite = client.write(new Put("wide", oldKey).add("c", new byte[1]));
+    var unusedFlush = client.flush();
+    test.simulation.runFor(ofSeconds(1));
+    var unusedYoungWrite = writeWithoutCredit();
+    unusedFlush = client.flush();
+
+    test.simulation.runFor(ofMillis(1_500));
+
+    assertThat(owner.lastCreditRequest.getAgeMillisList()).hasSize(2);
+    assertThat(owner.lastCreditRequest.getAgeMillis(0)).isGreaterThanOrEqualTo(2_000);
+  }
+
+  @Test
+  void movedRowReplacesTheWaitingCreditRequestOfYoungerRows() {
+    var unusedOldWrite = writeWithoutCredit();
+    test.simulation.runFor(ofSeconds(3));
+    var unusedYoungWrite = client.write(new Put("wide", encode("002")).add("c", new byte[5_000]));
+    test.simulation.runFor(ofSeconds(1));
+    FakeServer newOwner = test.getServer(2);
+    int requestCount = newOwner.creditRequestCount;
+
+    test.cluster.moveRange("wide", "001", newOwner.id);
+    test.simulation.runFor(ofSeconds(1));
+
+    assertThat(newOwner.creditRequestCount).isEqualTo(requestCount + 1);
+    assertThat(newOwner.lastCreditRequest.getAgeMillis(0)).isGreaterThanOrEqualTo(4_000);
+  }
+
+  @Test
+  void restartedServerMayTakeLongToAnswerItsProbe() {
+    test.getProcess(0).kill();
+    var write = client.write(createIncrement("a"));
+    test.simulation.runFor(ofSeconds(5));
+    long probeCount = metrics.getProbeRequestCount();
+
+    SimulatedProcess process = test.getProcess(0).getMachine().startProcess();
+    FakeServer killed = test.getServer(0);
+    var unused =
+        new FakeServer(test.cluster, killed.id, process, process.getNetwork(), killed.address);
+    process.pause();
+    test.simulation.runFor(ofSeconds(9));
+    process.resume();
+
+    test.await(write);
+    assertThat(metrics.getProbeRequestCount() - probeCount).isEqualTo(1);
   }
 
   @Test
