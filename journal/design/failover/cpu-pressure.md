@@ -98,6 +98,8 @@ On 300 servers, three quarters of the survivors had 323 to 336 ranges. Without a
 
 ## Rules and figures of release 0.3.0
 
+[One cost](eviction-cost.md) has since replaced the evictions for slowness, and the capacity returns sooner.
+
 A server's *delay* is the longest recent wait of a write, of a timer on its event loop, of a heartbeat or, once it is slow, of a sync. It therefore covers the CPU, the network and the disk. A wait for run reads or for flushes does not count, because it depends on other servers too.
 
 A server is *slow* if its delay is above 100 ms and twice the usual. One that writes 5,000 rows/s and twice the mean is exempt, because its ranges would delay any other server too.

@@ -54,9 +54,6 @@ public final class Server {
   public int incomingMoveCount;
   public int outgoingMoveCount;
 
-  /** When the server last released a range for a move, or 0 if not in this term. */
-  public long lastReleaseNanos;
-
   /** The range count up to which moves may fill the server until the balancer's next round. */
   public int rangeCountLimit;
 

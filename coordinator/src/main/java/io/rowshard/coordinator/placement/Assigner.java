@@ -3,7 +3,6 @@ package io.rowshard.coordinator.placement;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.rowshard.coordinator.CoordinatorConfig;
 import io.rowshard.coordinator.CoordinatorMetrics;
@@ -27,10 +26,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -53,7 +50,6 @@ public final class Assigner {
   /** Leaving servers out of a recovery may add this share of the mean load to each other one. */
   private static final double MAX_EXCESS_SHARE = 0.05;
 
-  private static final int QUEUED_MOVE_FACTOR = 3;
   private static final long MOVE_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
   static final Comparator<Server> BY_RANGE_COUNT =
@@ -370,7 +366,6 @@ public final class Assigner {
       boolean skipOwner = candidates.get(0) == range.getOwner().server && candidates.size() > 1;
       target = candidates.get(skipOwner ? 1 : 0);
     }
-    range.getOwner().server.lastReleaseNanos = loop.getMonotonicNanos();
     assignRange(range, record, target);
     metrics.moves.increment();
   }
@@ -445,26 +440,6 @@ public final class Assigner {
   private static void countMove(Range range, Range.Move move, int delta) {
     range.getOwner().server.outgoingMoveCount += delta;
     move.target().incomingMoveCount += delta;
-  }
-
-  /**
-   * Returns for how long each server with unfinished moves has released no range. A move that waits
-   * behind others counts with a part of its age, so that slow progress has a limit too.
-   */
-  public Map<Server, Long> measureMoveStalls() {
-    long nowNanos = loop.getMonotonicNanos();
-    Map<Server, Long> stallsNanos = new HashMap<>();
-    for (Range range : movingRanges) {
-      if (range.request instanceof Range.Move move) {
-        Server owner = range.getOwner().server;
-        long ageNanos = nowNanos - move.startNanos();
-        long stallNanos =
-            Longs.constrainToRange(
-                nowNanos - owner.lastReleaseNanos, ageNanos / QUEUED_MOVE_FACTOR, ageNanos);
-        stallsNanos.merge(owner, stallNanos, Math::max);
-      }
-    }
-    return stallsNanos;
   }
 
   /** Cancels the moves whose target is gone, or whose owner has been unable to flush for long. */
