@@ -2,10 +2,13 @@ package io.rowshard.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rowshard.protocol.proto.AdminRequest;
 import io.rowshard.protocol.proto.RangeLoad;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Where ranges go while servers are behind their clients, or have not compiled their code. */
 class CatchUpPlacementTest {
@@ -49,6 +52,26 @@ class CatchUpPlacementTest {
     cluster.runForSeconds(30);
 
     assertThat(cluster.countOpenRanges()).allSatisfy(count -> assertThat(count).isBetween(98, 102));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, 20", "60, 0"})
+  void lateFollowerTakesItsShareOnlyIfItIsFasterThanTheOwners(int delayMillis, int expectedCount) {
+    ControlPlane cluster = new ControlPlane(5, 120, config -> config.balancingEnabled(false));
+    ModelServer follower = cluster.addServer();
+    follower.health.setLoopDelayMillis(delayMillis);
+    cluster.runForSeconds(0.5);
+    for (ModelServer owner : cluster.servers.subList(0, 5)) {
+      owner.health.setMaxWriteLatencyMillis(40).addLateServerIds(follower.getServerId());
+    }
+    cluster.runForSeconds(10);
+
+    AdminRequest.Builder request = AdminRequest.newBuilder();
+    request.getChangeSettingsBuilder().putValues("balancing", "true");
+    cluster.runCommand(request.build());
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.countOpenRanges().get(5)).isEqualTo(expectedCount);
   }
 
   @Test

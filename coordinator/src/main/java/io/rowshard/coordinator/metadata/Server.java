@@ -57,6 +57,9 @@ public final class Server {
   /** The range count up to which moves may fill the server until the balancer's next round. */
   public int rangeCountLimit;
 
+  /** Whether the server's delay was below the median at the balancer's last round. */
+  public boolean isFasterThanMedian;
+
   /** The ranges with the highest load in the last report. */
   public List<Range> busiestRanges = List.of();
 
@@ -85,9 +88,15 @@ public final class Server {
     return getRanges().size() + incomingMoveCount - outgoingMoveCount;
   }
 
-  /** Returns whether a move should choose another target. */
+  /**
+   * Returns whether a move should choose another target. Late replicas do not count against a
+   * server that is faster than most: a rack that has returned holds a replica of every log, and is
+   * the latest until it has taken ranges from their owners.
+   */
   public boolean isAtRangeCountLimit() {
-    return getPlannedRangeCount() >= rangeCountLimit || isReportedSlow();
+    return getPlannedRangeCount() >= rangeCountLimit
+        || health.capacity().isSlow()
+        || (lateness.isConfirmed() && !isFasterThanMedian);
   }
 
   /** Returns whether the server finds its own disk late, which every commit of a move waits for. */

@@ -44,9 +44,6 @@ public final class Assigner {
   /** Differences below this delay reflect the commit delays that clients permit, and not load. */
   private static final double NORMAL_DELAY_MILLIS = 30;
 
-  /** The lowest delay at which a server can count as slow. */
-  private static final double BACKLOG_DELAY_MILLIS = 100;
-
   /** Leaving servers out of a recovery may add this share of the mean load to each other one. */
   private static final double MAX_EXCESS_SHARE = 0.05;
 
@@ -261,18 +258,13 @@ public final class Assigner {
         <= MAX_EXCESS_SHARE * meanCount;
   }
 
-  /** Returns the slower half of the servers, as far as their writes wait for long. */
-  List<Server> listBackloggedServers() {
-    List<Server> servers = listServers(Server::isResponsive);
-    double maxDelayMillis =
-        Math.max(
-            BACKLOG_DELAY_MILLIS,
-            Quartiles.computeMedian(servers.stream().mapToDouble(this::getWaitMillis)));
-    return servers.stream().filter(server -> getWaitMillis(server) > maxDelayMillis).toList();
+  double computeMedianWaitMillis() {
+    return Quartiles.computeMedian(
+        listServers(Server::isResponsive).stream().mapToDouble(this::getWaitMillis));
   }
 
   /** Returns how long writes wait in the server, or for its credits. */
-  private double getWaitMillis(Server server) {
+  double getWaitMillis(Server server) {
     return Math.max(
         server.contact.getMeanDelayMillis(), server.backlog.getAgeMillis(loop.getMonotonicNanos()));
   }

@@ -43,6 +43,9 @@ public final class Balancer {
 
   private static final int PINNED_ROUND_COUNT = 15;
 
+  /** The lowest delay at which a server can count as slow. */
+  private static final double BACKLOG_DELAY_MILLIS = 100;
+
   private final EventLoop loop;
   private final CoordinatorConfig config;
   private final Metadata metadata;
@@ -73,8 +76,7 @@ public final class Balancer {
     }
     lastRoundNanos = nowNanos;
     nextRoundNanos = nowNanos + config.balanceIntervalNanos();
-    metadata.getServers().forEach(Balancer::updateRangeCountLimit);
-    assigner.listBackloggedServers().forEach(server -> server.rangeCountLimit = 0);
+    updateRangeCountLimits();
     settledServers.clear();
     if (!config.applySettings(metadata.getSettings()).balancingEnabled()) {
       return;
@@ -181,15 +183,27 @@ public final class Balancer {
         && !server.info.getDiskFull();
   }
 
+  /** The slower half of the servers receives nothing, as far as its writes wait for long. */
+  private void updateRangeCountLimits() {
+    double medianMillis = assigner.computeMedianWaitMillis();
+    for (Server server : metadata.getServers()) {
+      double waitMillis = assigner.getWaitMillis(server);
+      server.isFasterThanMedian = waitMillis < medianMillis;
+      server.rangeCountLimit =
+          waitMillis > Math.max(BACKLOG_DELAY_MILLIS, medianMillis)
+              ? 0
+              : computeGrowthLimit(server);
+    }
+  }
+
   /**
    * Lets a server grow by half in each round. A new process runs interpreted code, and would stall
    * its ranges for seconds if it received its whole share of the load at once.
    */
-  private static void updateRangeCountLimit(Server server) {
+  private static int computeGrowthLimit(Server server) {
     int openCount = server.getRanges().size() - server.getOpeningRangeCount();
     int minCount = server.isWarm ? MAX_INCOMING_RANGE_COUNT / 2 : MIN_INCOMING_RANGE_COUNT;
-    server.rangeCountLimit =
-        openCount + Ints.constrainToRange(openCount / 2, minCount, MAX_INCOMING_RANGE_COUNT);
+    return openCount + Ints.constrainToRange(openCount / 2, minCount, MAX_INCOMING_RANGE_COUNT);
   }
 
   /** Returns whether any range moves. */
