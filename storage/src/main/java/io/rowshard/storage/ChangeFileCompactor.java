@@ -111,7 +111,7 @@ final class ChangeFileCompactor implements CompactionJobSource {
     for (ChangeFile file : defectiveFiles) {
       if (!isBackingOff(file)) {
         boolean isDamaged = state.runContext.files().isDamaged(file.file());
-        return new Task(isDamaged ? Queue.REPAIR : Queue.RELOCATION, List.of(file));
+        return new Task(isDamaged ? Queue.REPAIR : Queue.RACK_REPAIR, List.of(file));
       }
     }
     List<ChangeFile> inputs =

@@ -29,9 +29,12 @@ final class CompactionScheduler {
     SMALL_MERGE,
     LARGE_MERGE,
     /**
-     * The move of an intact run that is misplaced, cold but not coded, or to be trimmed. It waits
-     * for all repairs, and for the end of a catch-up.
+     * The copy of an intact file that spans too few racks or machines. It waits for all repairs,
+     * and for the end of a catch-up. A rack's return makes one due for every recent file, on the
+     * servers that still carry the rack's load, so they run one at a time and with pauses.
      */
+    RACK_REPAIR,
+    /** The move of an intact run that is cold but not coded, or to be trimmed. It waits too. */
     RELOCATION,
     /** The only jobs of a full cluster. They share the disks' reserve, so one runs at a time. */
     RECLAMATION
@@ -45,6 +48,12 @@ final class CompactionScheduler {
 
   private static final Comparator<DueJob> START_ORDER =
       comparingInt(DueJob::priority).reversed().thenComparingLong(DueJob::sequence);
+
+  /**
+   * The pause after a rack repair, as a multiple of its duration, which grows with the load of the
+   * owner and the holders. It is at most the maintenance interval, so it hardly delays large files.
+   */
+  private static final int RACK_REPAIR_IDLE_FACTOR = 4;
 
   private final StorageConfig config;
   private final EventLoop loop;
@@ -147,9 +156,10 @@ final class CompactionScheduler {
   }
 
   private boolean hasCapacity(Queue queue) {
-    return runningJobs.count(queue)
-            < (queue == Queue.RECLAMATION ? 1 : config.compactionConcurrency())
-        && !(queue == Queue.RELOCATION && (isCatchingUp || runningJobs.contains(Queue.REPAIR)));
+    boolean isSerial = queue == Queue.RECLAMATION || queue == Queue.RACK_REPAIR;
+    boolean isOptional = queue == Queue.RELOCATION || queue == Queue.RACK_REPAIR;
+    return runningJobs.count(queue) < (isSerial ? 1 : config.compactionConcurrency())
+        && !(isOptional && (isCatchingUp || runningJobs.contains(Queue.REPAIR)));
   }
 
   private boolean startJob(Queue queue) {
@@ -162,13 +172,24 @@ final class CompactionScheduler {
     }
     CompactionJobSource chosen = jobs.first().range;
     runningJobs.add(queue);
+    long startNanos = loop.getMonotonicNanos();
     chosen.startJob(
         queue,
         () -> {
-          runningJobs.remove(queue);
-          loop.execute(this::startDueJobs);
+          if (queue == Queue.RACK_REPAIR) {
+            long idleNanos = RACK_REPAIR_IDLE_FACTOR * (loop.getMonotonicNanos() - startNanos);
+            loop.schedule(
+                Math.min(idleNanos, config.maintenanceIntervalNanos()), () -> releaseSlot(queue));
+          } else {
+            releaseSlot(queue);
+          }
         });
     return true;
+  }
+
+  private void releaseSlot(Queue queue) {
+    runningJobs.remove(queue);
+    loop.execute(this::startDueJobs);
   }
 
   long getBacklogBytes() {

@@ -327,21 +327,25 @@ final class RangeCompactor implements CompactionJobSource {
 
   /** Returns the inputs of this range's next job in {@code queue}, or none. */
   private List<Run> findDueInputs(Queue queue) {
-    if (queue == Queue.PURGE) {
-      List<Run> runs = purge.listUnpurgedRuns();
-      return runs.stream().anyMatch(this::isBusy) ? List.of() : runs;
-    }
-    if (queue == Queue.REPAIR || queue == Queue.RELOCATION) {
-      Stream<Run> runs =
-          queue == Queue.REPAIR
-              ? repairs.streamDamagedRuns()
-              : repairs.streamRelocations(dueMerge != null);
-      return runs.filter(run -> !isBusy(run)).limit(1).toList();
-    }
-    if (dueMerge == null || (!dueMerge.isReclamation && defersOptionalWork())) {
-      return List.of();
-    }
-    return queue == chooseQueue(dueMerge) ? dueMerge.inputs : List.of();
+    return switch (queue) {
+      case PURGE -> {
+        List<Run> runs = purge.listUnpurgedRuns();
+        yield runs.stream().anyMatch(this::isBusy) ? List.of() : runs;
+      }
+      case REPAIR -> selectIdleRun(repairs.streamDamagedRuns());
+      case RACK_REPAIR -> selectIdleRun(repairs.streamMisplacedRuns());
+      case RELOCATION -> selectIdleRun(repairs.streamRelocations(dueMerge != null));
+      case SMALL_MERGE, LARGE_MERGE, RECLAMATION ->
+          dueMerge != null
+                  && queue == chooseQueue(dueMerge)
+                  && (dueMerge.isReclamation || !defersOptionalWork())
+              ? dueMerge.inputs
+              : List.of();
+    };
+  }
+
+  private List<Run> selectIdleRun(Stream<Run> runs) {
+    return runs.filter(run -> !isBusy(run)).limit(1).toList();
   }
 
   private Queue chooseQueue(Merge merge) {
@@ -367,7 +371,7 @@ final class RangeCompactor implements CompactionJobSource {
     return switch (queue) {
       case REPAIR -> -repairs.getRedundancy(findDueInputs(queue).get(0));
       case RECLAMATION -> -Ints.saturatedCast(requireNonNull(dueMerge).estimatedOutputBytes);
-      case PURGE, SMALL_MERGE, LARGE_MERGE, RELOCATION -> state.getRuns().size();
+      case PURGE, SMALL_MERGE, LARGE_MERGE, RACK_REPAIR, RELOCATION -> state.getRuns().size();
     };
   }
 
@@ -397,7 +401,7 @@ final class RangeCompactor implements CompactionJobSource {
         switch (queue) {
           case SMALL_MERGE, LARGE_MERGE, RECLAMATION ->
               createMerge(requireNonNull(dueMerge), onEnd);
-          case REPAIR, RELOCATION -> createRepair(inputs.get(0), queue, onEnd);
+          case REPAIR, RACK_REPAIR, RELOCATION -> createRepair(inputs.get(0), queue, onEnd);
           case PURGE -> new Purge(inputs, onEnd);
         };
     runJob(job, inputs, onEnd);
@@ -486,10 +490,10 @@ final class RangeCompactor implements CompactionJobSource {
     RunFiles files = state.runContext.files();
     FileInfo file = run.getInfo().getFile();
     StorageMetrics metrics = state.engine.metrics();
-    if (queue == Queue.RELOCATION && repairs.isUncoded(run) && files.canCode(file)) {
+    if (queue != Queue.REPAIR && repairs.isUncoded(run) && files.canCode(file)) {
       return new Compaction(List.of(run), WriteClass.CODED, metrics.compaction, onEnd);
     }
-    if (queue == Queue.RELOCATION && repairs.isUntrimmed(run)) {
+    if (queue != Queue.REPAIR && repairs.isUntrimmed(run)) {
       return new Compaction(List.of(run), WriteClass.MERGE, metrics.compaction, onEnd);
     }
     if (!files.needsRepair(file)) {

@@ -87,12 +87,15 @@ final class RepairBacklog {
     return damagedRuns.stream();
   }
 
+  Stream<Run> streamMisplacedRuns() {
+    return misplacedRuns.stream();
+  }
+
   /** A due merge may replace the uncoded and untrimmed runs, so they wait for it. */
   Stream<Run> streamRelocations(boolean isMergeDue) {
     return isMergeDue
-        ? misplacedRuns.stream()
-        : Stream.concat(
-            misplacedRuns.stream(), Stream.concat(uncodedRuns.stream(), untrimmedRuns.stream()));
+        ? Stream.empty()
+        : Stream.concat(uncodedRuns.stream(), untrimmedRuns.stream());
   }
 
   int getRedundancy(Run run) {

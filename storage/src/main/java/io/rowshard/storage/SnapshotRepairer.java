@@ -132,8 +132,8 @@ final class SnapshotRepairer implements CompactionJobSource {
   private int getDueRunIndex(Queue queue) {
     return switch (queue) {
       case REPAIR -> damagedRunIndex;
-      case RELOCATION -> misplacedRunIndex;
-      case PURGE, SMALL_MERGE, LARGE_MERGE, RECLAMATION -> NO_RUN;
+      case RACK_REPAIR -> misplacedRunIndex;
+      case PURGE, SMALL_MERGE, LARGE_MERGE, RELOCATION, RECLAMATION -> NO_RUN;
     };
   }
 
