@@ -1,34 +1,33 @@
 package io.rowshard.server.lifecycle;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Decides whether a server is catching up: it replays a log, or saves the rows that clients have
- * buffered meanwhile. Background work that no limit requires waits for that long. See
- * journal/design/failover/catch-up.md.
+ * Decides whether a server is catching up, so that background work that no limit requires waits.
+ * See journal/design/failover/catch-up.md.
  *
- * <p>Clients need time to find a recovered range, and a backlog is invisible until they have. So a
- * catch-up lasts for as long again as its replay took, and then while there is a backlog.
+ * <p>A server is <em>behind</em> while it replays a log, or saves the rows that clients have
+ * buffered meanwhile. It catches up for that time and as long again. Clients need time to find a
+ * recovered range, and after the backlog the server still flushes its replay and compiles its code.
  */
 final class CatchUpMonitor {
   /** The clients' default delivery timeout. A later backlog is an overload, which may not end. */
-  static final long MAX_BACKLOG_NANOS = SECONDS.toNanos(30);
+  private static final long MAX_DURATION_NANOS = SECONDS.toNanos(30);
 
-  /** A backlog may be invisible for this long, while all its credits are in transit. */
-  static final long BACKLOG_GAP_NANOS = SECONDS.toNanos(1);
+  /** A shorter backlog may be a garbage collection. */
+  private static final long MIN_BACKLOG_NANOS = MILLISECONDS.toNanos(250);
 
-  private final long maxExtensionNanos;
+  private long updateNanos;
 
-  /** {@link Long#MAX_VALUE} unless a range was replaying at the last update. */
-  private long replayStartNanos = Long.MAX_VALUE;
+  /** No catch-up outlasts this time, which each replay renews. */
+  private long maxEndNanos = Long.MIN_VALUE;
 
-  /** Until then, a backlog is attributed to the last replay. */
-  private long backlogEndNanos = Long.MIN_VALUE;
+  /** How long the catch-up lasts if the server is not behind again. */
+  private long remainingNanos;
 
-  private long endNanos = Long.MIN_VALUE;
-
-  CatchUpMonitor(long maxExtensionNanos) {
-    this.maxExtensionNanos = maxExtensionNanos;
+  CatchUpMonitor(long nowNanos) {
+    updateNanos = nowNanos;
   }
 
   /**
@@ -38,17 +37,16 @@ final class CatchUpMonitor {
    * @param backlogNanos see {@link io.rowshard.server.admission.Admission#getBacklogNanos}
    */
   boolean updateState(boolean isReplaying, long backlogNanos, long nowNanos) {
-    replayStartNanos = isReplaying ? Math.min(replayStartNanos, nowNanos) : Long.MAX_VALUE;
+    long elapsedNanos = nowNanos - updateNanos;
+    updateNanos = nowNanos;
     if (isReplaying) {
-      backlogEndNanos = nowNanos + MAX_BACKLOG_NANOS;
-      extendEnd(nowNanos - replayStartNanos, nowNanos);
-    } else if (backlogNanos > 0 && nowNanos < backlogEndNanos) {
-      extendEnd(Math.min(backlogNanos, BACKLOG_GAP_NANOS), nowNanos);
+      maxEndNanos = nowNanos + MAX_DURATION_NANOS;
     }
-    return nowNanos <= endNanos;
-  }
-
-  private void extendEnd(long extensionNanos, long nowNanos) {
-    endNanos = Math.max(endNanos, nowNanos + Math.min(maxExtensionNanos, extensionNanos));
+    boolean isBehind = isReplaying || backlogNanos >= MIN_BACKLOG_NANOS;
+    remainingNanos =
+        nowNanos < maxEndNanos
+            ? Math.max(0, remainingNanos + (isBehind ? elapsedNanos : -elapsedNanos))
+            : 0;
+    return remainingNanos > 0;
   }
 }

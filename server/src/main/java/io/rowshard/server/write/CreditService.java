@@ -44,6 +44,9 @@ public final class CreditService {
     /** Returns why the range takes no batch now, or null if it does. */
     @Nullable Refusal findRefusal(RangeKey range, PeerIdentity caller);
 
+    /** Returns null if the server does not have the range. */
+    @Nullable TableInfo findTable(RangeKey range);
+
     /** Returns whether the server may have lost its ranges without knowing it. */
     boolean isIsolated();
   }
@@ -241,8 +244,8 @@ public final class CreditService {
 
     /** Queues the client for the quota of the range's table, unless it may write the table. */
     private @Nullable Refusal findQuotaRefusal(RangeKey range) {
-      RangeRoute route = map.findRoute(range.rangeId());
-      TableInfo table = route == null ? null : map.getTable(route.getTableId());
+      Owner owner = ownerSupplier.get();
+      TableInfo table = owner == null ? null : owner.findTable(range);
       if (table == null
           || !table.hasQuota()
           || Grants.findWriteDenial(responder.getCaller(), table) != null) {

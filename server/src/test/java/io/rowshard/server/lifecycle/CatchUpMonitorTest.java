@@ -6,29 +6,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 final class CatchUpMonitorTest {
-  private final CatchUpMonitor monitor = new CatchUpMonitor(SECONDS.toNanos(5));
+  private final CatchUpMonitor monitor = new CatchUpMonitor(0);
 
   @Test
   void backlogWithoutAReplayIsNoCatchUp() {
-    assertThat(isCatchingUp(/* backlogSeconds= */ 10, /* second= */ 0)).isFalse();
+    assertThat(isCatchingUp(/* backlogSeconds= */ 10, /* second= */ 1)).isFalse();
   }
 
   @Test
   void catchUpLastsAsLongAgainAsItsReplay() {
     replayThrough(3);
 
-    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 6)).isTrue();
-    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 7)).isFalse();
+    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 5)).isTrue();
+    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 6)).isFalse();
   }
 
   @Test
-  void lateBacklogResumesTheCatchUpUntilItEnds() {
+  void lateBacklogResumesTheCatchUpForTwiceItsDuration() {
     replayThrough(1);
     assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 3)).isFalse();
 
-    assertThat(isCatchingUp(/* backlogSeconds= */ 10, /* second= */ 4)).isTrue();
-    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 5)).isTrue();
-    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 6)).isFalse();
+    assertThat(isCatchingUp(/* backlogSeconds= */ 10, /* second= */ 9)).isTrue();
+    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 14)).isTrue();
+    assertThat(isCatchingUp(/* backlogSeconds= */ 0, /* second= */ 15)).isFalse();
   }
 
   @Test
@@ -36,12 +36,12 @@ final class CatchUpMonitorTest {
     replayThrough(1);
 
     for (int second = 2; second < 60; second++) {
-      assertThat(isCatchingUp(/* backlogSeconds= */ 10, second)).isEqualTo(second <= 31);
+      assertThat(isCatchingUp(/* backlogSeconds= */ 10, second)).isEqualTo(second < 31);
     }
   }
 
   private void replayThrough(int lastSecond) {
-    for (int second = 0; second <= lastSecond; second++) {
+    for (int second = 1; second <= lastSecond; second++) {
       assertThat(monitor.updateState(true, 0, SECONDS.toNanos(second))).isTrue();
     }
   }
