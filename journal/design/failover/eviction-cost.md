@@ -5,9 +5,6 @@
 On 300 servers, [bursts of withheld CPU](cpu-pressure.md) evicted 29 running servers in three minutes. Two rules did that. One needed a delay above 300 ms and eight times the usual, and either a write of 1 s or a step of 167 ms.
 The other needed 1.5 s without a release. Both looked at a tick's *longest* delay, and each threshold had been moved after one run.
 
-They also missed the servers that mattered most. After a restart of 30 machines, the median write was fast 15 s before the p99. Two to four servers were 10 to 25 s behind, and failed most writes.
-Their delay was only 0.4 to 1.5 s, because admission keeps a backlog in the clients. Once they saved twice the mean rate, they were even exempt as busy.
-
 ## What separates a burst from starvation
 
 We guessed that the median write would. It does not: a real process that ran for 5% of the time reported a steady median of 380 ms, and machines in a burst have means of up to 330 ms.
@@ -20,12 +17,9 @@ The difference is how long planned moves take. That process cannot run in nine t
 | Cost | Formula |
 |---|---|
 | Staying | A typical wait, multiplied by the time until moves relieve the server |
-| The typical wait | The longest of the median write, half of the longest step, and the backlog of a server that is behind and sheds |
+| The typical wait | The median write, or half of the longest step |
 | The time of the moves | The longest of 1 s divided by the share in which the process runs, eight steps or commits, and the time that they have taken so far, multiplied by the share of the ranges that remains |
-| An eviction | The square of its stall, which is 1 s or eight times the usual delay. It is four times that for a recovering server, and grows with the load that failures have added to the survivors. |
-
-A server is *behind* while a backlog that began in an outage is older than 2 s plus twice the upper quartile. It then sheds like any slow server, and regains its capacity once it is no longer slow.
-A backlog from any other time does not count, because a bulk load always has one at its slowest server. A server that has not yet returned or opened its ranges counts as infinitely behind in the quartile, or the first to start would be the first to shed.
+| An eviction | The square of its stall, which is 1 s or 16 times the usual delay. It is four times that for a recovering server, and grows with the load that failures have added to the survivors. |
 
 This deleted the severe limit, `SHED_TIMEOUT` with the measurement of stalled moves, the exception that preferred shedding after many failures, and the quarantine that grew with the lost capacity.
 The rule for a stalled log stays. Such a log may wait for its followers or the coordinator, so its wait is no cost of staying.
@@ -65,11 +59,27 @@ Cells are the last second with a p99 above 150 ms, and the longest write in ms, 
 | 5% of the packets are lost | 2 to 9; 695 | 5 to 9; 771 |
 | 20% are lost | 2 to 3; 1,703 | 2 to 3; 1,775 |
 
-A server whose writes all take 200 ms, and which releases nothing, is now evicted after 7.8 s instead of 3.5 s. That is the intended trade: on the machines, such servers were in a burst.
+A server whose writes all take 200 ms, and which releases nothing, is now evicted after 7.8 s instead of 3.5 s. One that takes 800 ms among others of 200 ms has 15.5 s instead of 5.3 s. That is the intended trade: on the machines, such servers were in a burst.
+
+## A real process that runs for 5% of the time
+
+Six servers shared four cores, and both policies alternated three times. The longest stalls were 1.5, 3.1 and 2.5 s before, and 2.0, 1.5 and 3.1 s with the cost. The p99 was under 150 ms after 3 to 4 s in all.
+The last run had a second stall of 3.1 s while that server had no ranges, whose cause is not known. In one pair with 20%, the p99 recovered after 13 s before, and after 8 s and an eviction now.
 
 ## What failed
 
 - **The time of moves from the CPU alone.** A disk of 1 s then stalled writes for up to 1.8 s in three of eight seeds, and 20% of packet loss for up to 2.4 s. Their moves are slow for their steps.
 - **Six steps without commits.** It fixed the disk. With packet loss, half of the seeds still waited for moves, because a tick in which no write finished looked like a normal delay. Such a tick now keeps the last median.
-- **Twice the usual backlog, without the 2 s.** Servers that caught up at rates from 2 to 3.1 times their arrivals then moved 48 ranges in the last two seconds.
+- **A stall of eight times the usual delay.** On 30 busy machines, evictions stalled for about 3 s, and that ratio would evict there sooner than 0.3.0. The tables above were measured with it.
 - **A stalled commit as a wait,** on paper: one stall of 1 s would evict the server at the moment it ended.
+
+### Taking ranges from a server that is behind
+
+After a restart of 30 machines, two to four servers were 10 to 25 s behind when the others had caught up, and [failed most writes](../../bugs/open/server-keeps-backlog-after-restart.md). Their delay was only 0.4 to 1.5 s, because admission keeps a backlog in the clients.
+`fad4c94c` counted a backlog from an outage as the server's wait, once it exceeded 2 s plus twice the upper quartile. That worked with model servers, and **did harm on machines**, so we removed it.
+
+- On 12 servers with TLS, it evicted four servers in 24 s. The median write recovered after 57 s, against 24 s in an earlier run on other hosts. After the first two evictions, the cluster saved less than arrived for 12 s: the new owners were cold, and got a recovery and a backlog at once.
+- The age of a backlog does not tell when it ends. The first server evicted was 12 s behind, but saved 57,000 rows/s, about seven times its arrivals.
+- On 30 servers, the last ones ended 3 s after the others. They shed up to 66 ranges just afterwards, and one was evicted. The coordinator's log of that run is lost, so we infer the cause from the timing.
+
+The one server whose backlog did grow, from 19 to 27 s, released no range in its 4 s of shedding. A next attempt should use the backlog's trend and only planned moves, and needs a model in which a recovery costs CPU.

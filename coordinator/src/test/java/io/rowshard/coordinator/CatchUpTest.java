@@ -1,13 +1,15 @@
 package io.rowshard.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.simulator.SimulatedMachine;
+import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Twelve model servers have backlogs. As on real ones, their delays do not show how long. */
 class CatchUpTest {
@@ -19,72 +21,45 @@ class CatchUpTest {
   private final double[] backlogSeconds = new double[SERVER_COUNT];
 
   @Test
-  void serverThatStaysBehindLosesItsRangesAndRegainsThem() {
-    restartServers(SERVER_COUNT);
+  @ExpectedToFail(
+      value = "No decision takes ranges from a server for its backlog",
+      withExceptions = MultipleFailuresError.class)
+  void serverThatStaysBehindLosesRanges() {
+    restartServers();
 
-    catchUp(9, index -> index == 0 ? 1 : 2.5);
-    assertThat(cluster.countOpenRanges().get(0)).isLessThan(50);
-    assertThat(cluster.servers.subList(1, SERVER_COUNT))
-        .allMatch(server -> server.getRanges().size() >= 100);
+    catchUp(20, index -> index == 0 ? 1 : 2.5);
 
-    catchUp(40, index -> 2.5);
-    assertThat(cluster.countOpenRanges().get(0)).isGreaterThan(85);
+    assertThat(cluster.getStatus().getUnavailableRangeCount()).isZero();
+    assertSoftly(softly -> softly.assertThat(cluster.countOpenRanges().get(0)).isLessThan(70));
   }
 
+  /** Its backlog would go to cold servers, together with a recovery. */
   @Test
-  void serverThatStaysBehindIsEvictedIfItsMovesAreSlow() {
-    restartServers(SERVER_COUNT);
+  void serverThatCatchesUpLastIsNotEvicted() {
+    restartServers();
     cluster.servers.get(0).releasesRanges = false;
 
-    catchUp(12, index -> index == 0 ? 1 : 2.5);
+    catchUp(8, index -> index == 0 ? 0.5 : 2.5);
+    catchUp(10, index -> 4);
 
-    assertThat(cluster.getCount("evictions")).isOne();
-    assertThat(cluster.countOpenRanges().get(0)).isZero();
+    assertThat(cluster.getCount("evictions")).isZero();
   }
 
   @Test
   void serversThatCatchUpAtSimilarRatesKeepTheirRanges() {
-    restartServers(SERVER_COUNT);
+    restartServers();
 
     catchUp(30, index -> 2 + 0.1 * index);
 
     assertThat(cluster.getCount("evictions") + cluster.getCount("moves")).isZero();
   }
 
-  /** The first servers report a backlog while the others still recover, or have not started. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void firstServersToCatchUpKeepTheirRanges(boolean haveOthersStarted) {
-    restartServers(haveOthersStarted ? SERVER_COUNT : 4);
-    cluster.servers.subList(2, SERVER_COUNT).forEach(server -> server.opensRanges = false);
-    IntStream.range(2, SERVER_COUNT).forEach(index -> backlogSeconds[index] = 0);
-
-    catchUp(5, index -> index < 2 ? 1 : 2);
-
-    assertThat(cluster.getCount("evictions") + cluster.getCount("moves")).isZero();
-  }
-
-  @Test
-  void backlogOfABulkLoadMovesNoRange() {
-    cluster.runForSeconds(10);
-    backlogSeconds[0] = 5;
-
-    catchUp(30, index -> 1);
-
-    assertThat(cluster.getCount("evictions") + cluster.getCount("moves")).isZero();
-  }
-
-  /** Cuts the power of all servers, and starts the first {@code startCount} again. */
-  private void restartServers(int startCount) {
+  private void restartServers() {
     cluster.runForSeconds(10);
     cluster.serverMachines.forEach(SimulatedMachine::cutPower);
     cluster.runForSeconds(OUTAGE_SECONDS);
-    for (int index = 0; index < SERVER_COUNT; index++) {
-      backlogSeconds[index] = OUTAGE_SECONDS;
-      if (index < startCount) {
-        cluster.startServer(index);
-      }
-    }
+    Arrays.fill(backlogSeconds, OUTAGE_SECONDS);
+    IntStream.range(0, SERVER_COUNT).forEach(cluster::startServer);
   }
 
   /** {@code rates} maps a server's index to its rate, as a multiple of its arrivals. */

@@ -1,7 +1,6 @@
 package io.rowshard.coordinator.health;
 
 import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Ints;
 
 /**
  * Compares what a slow server's writes wait in sum if it keeps its log with what they wait if it is
@@ -37,11 +36,10 @@ record DelayCost(double moveSeconds, int rangeCount, long excessNanos) {
         excessNanos);
   }
 
-  /** Returns the cost of the server's delay or {@code backlogMillis} until moves relieve it. */
-  double computeStayCost(Observation server, int backlogMillis) {
+  /** Returns the cost of the server's present delay until planned moves have relieved it. */
+  double computeStayCost(Observation server) {
     // A read waits for half of the longest step on average.
-    double waitSeconds =
-        Ints.max(server.medianDelayMillis(), server.stepDelayMillis() / 2, backlogMillis) / 1e3;
+    double waitSeconds = Math.max(server.medianDelayMillis(), server.stepDelayMillis() / 2) / 1e3;
     double runShare = Math.max(MIN_RUN_SHARE, 1 - server.recentCpuPressure());
     double stepSeconds = Math.max(server.stepDelayMillis() / 1e3, server.logStallNanos() / 1e9);
     return waitSeconds

@@ -10,7 +10,6 @@ import java.util.List;
  * @param highMillis above this, a server is slow
  * @param evictionMillis the expected stall of an evicted server's ranges
  * @param stallMillis up to this, a commit may only be waiting for the common load
- * @param backlogMillis above this, a server is far behind the others in a {@link CatchUp}
  * @param busyRowsPerSecond above this rate a server is exempt, because its ranges would delay any
  *     other too. The balancer moves those that can help.
  */
@@ -19,17 +18,13 @@ record DelayLimits(
     long highMillis,
     long evictionMillis,
     long stallMillis,
-    double backlogMillis,
     double busyRowsPerSecond) {
   private static final int MIN_HIGH_MILLIS = 100;
   private static final int HIGH_TO_QUARTILE_RATIO = 2;
   private static final int MIN_EVICTION_MILLIS = 1000;
 
-  /** A recovery takes this many round trips and syncs in a row. */
-  private static final int EVICTION_TO_QUARTILE_RATIO = 8;
-
-  /** A shorter backlog ends before its ranges could move. */
-  private static final int MIN_LAG_MILLIS = 2000;
+  /** On virtual machines, an eviction stalled for 1 s at a quartile of 60 ms. */
+  private static final int EVICTION_TO_QUARTILE_RATIO = 16;
 
   private static final int STALL_TO_QUARTILE_RATIO = 5;
   private static final double BUSY_TO_MEAN_RATIO = 2;
@@ -48,30 +43,11 @@ record DelayLimits(
         (long) Math.max(MIN_HIGH_MILLIS, HIGH_TO_QUARTILE_RATIO * quartileMillis),
         (long) Math.max(MIN_EVICTION_MILLIS, EVICTION_TO_QUARTILE_RATIO * quartileMillis),
         (long) (STALL_TO_QUARTILE_RATIO * quartileMillis),
-        MIN_LAG_MILLIS + HIGH_TO_QUARTILE_RATIO * computeUsualBacklogMillis(servers),
         Math.max(MIN_BUSY_ROWS_PER_SECOND, BUSY_TO_MEAN_RATIO * meanRate));
   }
 
-  /** A server that has not started to catch up may have any backlog. */
-  private static double computeUsualBacklogMillis(List<Observation> servers) {
-    return Quartiles.computeUpperQuartile(
-        servers.stream()
-            .filter(server -> server.rangeCount() > 0)
-            .mapToDouble(
-                server ->
-                    server.liveness() != Liveness.RESPONSIVE
-                            || 2 * server.openingRangeCount() > server.rangeCount()
-                        ? Double.POSITIVE_INFINITY
-                        : server.backlogMillis()));
-  }
-
-  /** A high rate exempts no such server, because that is the rate of its catch-up. */
-  boolean isBehind(Observation server) {
-    return server.backlogMillis() > backlogMillis;
-  }
-
   boolean isDelayHigh(Observation server) {
-    return isDelayAbove(server, highMillis) || isBehind(server);
+    return isDelayAbove(server, highMillis);
   }
 
   /** Returns whether the delay is in the slowest quarter, and at least half of a high one. */

@@ -137,7 +137,6 @@ public final class FailureDetector {
     if (heartbeat.getDiskFull()) {
       contact.recentlyFullUntilNanos = nowNanos + RECENTLY_FULL_NANOS;
     }
-    contact.catchUp.recordBacklog(nowNanos, heartbeat.getBacklogMillis(), contact.lastReturnNanos);
     contact.stepDelayMillis =
         Ints.max(
             heartbeat.getLoopDelayMillis(),

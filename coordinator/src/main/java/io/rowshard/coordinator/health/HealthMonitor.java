@@ -109,13 +109,11 @@ public final class HealthMonitor {
         contact.peakDelayMillis,
         contact.medianDelayMillis,
         contact.stepDelayMillis,
-        contact.catchUp.getBacklogMillis(),
         delays.getCpuPressure(),
         // Release 0.3.0 reports only the longer average.
         Math.max(delays.getCpuPressure(), delays.getRecentCpuPressure()),
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),
-        server.getOpeningRangeCount(),
         server.outgoingMoveCount > 0,
         server.isWarm,
         server.isLeaving(),

@@ -209,13 +209,12 @@ final class HealthPolicy {
     if (isDelayUnknown(member)) {
       next = previous;
     } else if (delayLimits.isDelayHigh(member.observed) || isShortOfCpu) {
-      // A recovery explains a delay, but neither a lack of CPU nor a backlog that others lack.
-      int timeoutFactor =
-          isShortOfCpu || delayLimits.isBehind(member.observed) ? 1 : getTimeoutFactor(member);
+      // A recovery explains a delay, but not a lack of CPU.
+      int timeoutFactor = isShortOfCpu ? 1 : getTimeoutFactor(member);
       next =
           previous.addHighDelay(
               elapsedTimeouts / timeoutFactor,
-              getAvoidedDelayMillis(member.observed),
+              (int) Math.max(member.observed.delayMillis(), delayLimits.highMillis()),
               mayShed && !member.observed.leaving());
     } else {
       next = previous.addNormalDelay(elapsedTimeouts);
@@ -241,15 +240,6 @@ final class HealthPolicy {
     }
   }
 
-  /**
-   * A backlog says nothing about the delay after it, so such a server's capacity returns at once.
-   */
-  private int getAvoidedDelayMillis(Observation observed) {
-    return delayLimits.isBehind(observed)
-        ? 0
-        : (int) Math.max(observed.delayMillis(), delayLimits.highMillis());
-  }
-
   private void updateDelayCost(Member member, long elapsedNanos) {
     Observation observed = member.observed;
     boolean isShedding = member.health.capacity().isShedding();
@@ -262,10 +252,7 @@ final class HealthPolicy {
           DelayCost.computeEvictionCost(delayLimits.evictionMillis())
               * getTimeoutFactor(member)
               * budget.getLoadRatio();
-      // A backlog that ends within the slow timeout is not worth an eviction, whatever its age.
-      int backlogMillis =
-          isShedding && delayLimits.isBehind(observed) ? observed.backlogMillis() : 0;
-      boolean isExcessive = cost.computeStayCost(observed, backlogMillis) > evictionCost;
+      boolean isExcessive = cost.computeStayCost(observed) > evictionCost;
       cost = cost.withExcess(cost.excessNanos() + (isExcessive ? elapsedNanos : -elapsedNanos));
     }
     member.health = member.health.withDelayCost(cost);
@@ -466,7 +453,7 @@ final class HealthPolicy {
     if (cause.severity == Severity.SLOW) {
       // Its quarantine starts when its delay is normal again.
       member.health =
-          member.health.withCapacity(Capacity.createEmpty(getAvoidedDelayMillis(member.observed)));
+          member.health.withCapacity(Capacity.createEmpty(member.observed.delayMillis()));
     } else {
       quarantineServer(
           member,

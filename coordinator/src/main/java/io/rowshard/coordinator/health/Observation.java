@@ -16,7 +16,6 @@ import java.util.function.BooleanSupplier;
  * @param delayMillis its highest recent delay of a write, a timer, a sync or a heartbeat
  * @param medianDelayMillis the median delay of the writes in its last heartbeat
  * @param stepDelayMillis the highest delay of a timer, a sync or a heartbeat in it
- * @param backlogMillis see {@link CatchUp#getBacklogMillis}
  * @param cpuPressure the share of the last seconds in which its process could not run
  * @param recentCpuPressure the same for about its last status
  * @param hasOutgoingMoves whether it has been asked to release a range that it still owns
@@ -44,12 +43,10 @@ record Observation(
     int delayMillis,
     int medianDelayMillis,
     int stepDelayMillis,
-    int backlogMillis,
     double cpuPressure,
     double recentCpuPressure,
     double rowsPerSecond,
     int rangeCount,
-    int openingRangeCount,
     boolean hasOutgoingMoves,
     boolean isWarm,
     boolean leaving,

@@ -17,7 +17,6 @@ public final class ServerContact {
   long lastProbeNanos;
 
   final HeartbeatGaps gaps = new HeartbeatGaps();
-  final CatchUp catchUp = new CatchUp();
 
   /** The highest recent delay, and the time of its report. */
   int peakDelayMillis;

@@ -101,7 +101,7 @@ final class HealthPolicyTest {
           slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_70 0, 52.4 FULL 0
           late again after its return     |  6 | 2 LATE 0, 5.5 NONE 0, 30 LATE 0, 32.75 NONE 0 | 4.0 SHED 0, 9.4 KEEP_70 0, 32.0 SHED 0, 36.6 KEEP_64 0, 86.6 FULL 0
           slow server releases nothing    |  6 | 5 STUCK 0                         | 7.0 SHED 0, 12.8 SEVERE_DELAY 0
-          no release under a common load  |  6 | 5 LATE 1-5, 5 STUCK_UNDER_LOAD 0  | 7.0 SHED 0, 10.9 SEVERE_DELAY 0
+          no release under a common load  |  6 | 5 LATE 1-5, 5 STUCK_UNDER_LOAD 0  | 7.0 SHED 0, 20.5 SEVERE_DELAY 0
           all servers slow                |  6 | 5 SLOW 0-5                        | none
           all servers late                |  6 | 5 LATE 0-5                        | none
           shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_80 0, 51.9 FULL 0
@@ -308,12 +308,10 @@ final class HealthPolicyTest {
           delayMillis,
           /* medianDelayMillis= */ delayMillis,
           /* stepDelayMillis= */ symptom == Symptom.STARVED ? delayMillis : 10,
-          /* backlogMillis= */ 0,
           /* cpuPressure= */ 0,
           /* recentCpuPressure= */ symptom == Symptom.STARVED ? 0.9 : 0,
           symptom == Symptom.BUSY ? 50_000 : 50 * rangeCount,
           rangeCount,
-          /* openingRangeCount= */ 0,
           /* hasOutgoingMoves= */ isStuck() && capacity.isShedding(),
           /* isWarm= */ true,
           /* leaving= */ decommissioned,
