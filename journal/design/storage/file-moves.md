@@ -87,3 +87,10 @@ Slow, drained and full servers receive nothing.
 Snapshots adopt the moved file, and a run that a split left shared is trimmed instead of moved. A run stays if a restored table shares it with another table, if both a split and a snapshot share it, or if a snapshot has it while a backup runs.
 
 `status` and `rowshard_coordinator_disks_excess_bytes` show the bytes left to move, and `rowshard_coordinator_files_moved_bytes_total` gives the rate. `balancing=false` stops the moves.
+
+## The test's sizes
+
+`198613a2` doubled the files of `FileMoveScenarioTest`, and one test's new servers. Undoing that failed 15 of 120 cases with eight seeds.
+
+- Three new servers with twice the disk cannot become even, because each would need 1.2 shards of every file. They end with one, and a separate test now requires that.
+- With 48 files, one of eight seeds ended within the test's 10% but still reported 80 KB as left to move. The test of volumes, which came later, failed with six. So the files remain doubled.

@@ -128,6 +128,24 @@ class FileMoveScenarioTest {
     assertNoGarbageRemains();
   }
 
+  /** Its share would be 1.2 shards of each file, but a machine holds at most one. */
+  @Test
+  void singleLargerDiskOfARackTakesAShardOfNearlyEveryFile() {
+    startCluster(THREE_RACKS);
+    saveRows(6 * VALUE_BYTES);
+    simulation.runUntil(() -> listLargeFiles().stream().allMatch(Replicas::isCoded));
+    long oldServerBytes = sumStoredBytes() / THREE_RACKS.size();
+
+    List<Node> added = addServers(List.of("a", "b", "c"), 2 * DISK_BYTES);
+    simulation.runFor(MOVE_TIME);
+
+    assertThat(added)
+        .allSatisfy(
+            server ->
+                assertThat(getStoredBytes(server)).isCloseTo(oldServerBytes, withinPercentage(10)));
+    assertRowsAreIntact(TABLE);
+  }
+
   @Test
   void growthOfOneRackOffloadsOnlyThatRack() {
     startCluster(List.of("a", "b", "c"));
