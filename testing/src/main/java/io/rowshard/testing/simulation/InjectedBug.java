@@ -58,6 +58,7 @@ enum InjectedBug {
   CAPPED_LOG_NEEDS_EVIDENCE,
   FILE_IN_ONE_RACK,
   MISPLACED_FILES_NOT_REPORTED,
+  RACK_REPAIRS_NEVER_RESUME,
   RESTARTED_REPLICA_TRUSTED,
   DUPLICATE_DATAGRAM_DELIVERED,
   EARLY_DATAGRAM_DELIVERED,
@@ -294,6 +295,11 @@ enum InjectedBug {
           replaceBody("protocol.cluster.Topology", "getMinRackCount", "return 1;");
       case MISPLACED_FILES_NOT_REPORTED ->
           replaceBody("coordinator.metadata.MisplacedFiles", "countFiles", "return 0;");
+      case RACK_REPAIRS_NEVER_RESUME ->
+          prependCode(
+              "storage.CompactionScheduler",
+              "releaseSlot",
+              "if ($1.name().equals(\"RACK_REPAIR\")) return;");
       case RESTARTED_REPLICA_TRUSTED ->
           replaceUses(
               "segment.replica.LogReplicaStore",
