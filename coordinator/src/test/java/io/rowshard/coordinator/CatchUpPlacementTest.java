@@ -17,7 +17,7 @@ class CatchUpPlacementTest {
     ControlPlane cluster = new ControlPlane(6, 600);
     cluster.servers.forEach(server -> setRangeRate(server, 100));
     ModelServer behindServer = cluster.servers.get(0);
-    behindServer.health.setBacklogMillis(1_500); // With a longer backlog it would shed ranges.
+    behindServer.health.setBacklogMillis(15_000);
     setRangeRate(behindServer, 10);
     cluster.runForSeconds(30);
     assertThat(cluster.getCount("moves")).isZero();
