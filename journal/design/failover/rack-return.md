@@ -42,6 +42,10 @@ Six real servers had one core each, 1,000 clients and no TLS. `f5a03fd9` and the
 
 **These runs do not show a gain.** The survivors were not saturated, because the loopback network is cheap, and the host withheld CPU from the first run before and from both third runs.
 
+On 30 machines, one run of `f1bcb347` had these changes and no quarantine for the rack. Moves began within 2 s of the return, and nine of ten returned servers had about 130 ranges after 13 s. No survivor began to shed load.
+**It still missed the target of 1 s.** Every generator had stalls of 3.1 s or more between 6 and 12 s after the return, and some of 9 s. That is the client's request timeout, so we suspect connections that are still in TCP's backoff when the ranges arrive.
+The servers' mean write latency was at most 133 ms meanwhile. In the 10 s after those stalls, the longest of the 18 generators with spare CPU was 1.0 s.
+
 ## Costs
 
 - A small file waits about ten times as long for its third rack. It has three replicas on two racks meanwhile. A file that takes over 0.5 s to copy loses less, but at least the second concurrent repair.
