@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import io.rowshard.client.CellChange;
 import io.rowshard.client.Change;
 import io.rowshard.client.Row;
 import io.rowshard.client.StartPosition;
@@ -13,9 +14,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,9 +63,11 @@ public final class ChangeChecker {
               .map(history -> listMutations(history, key))
               .max(comparingInt(List::size))
               .orElse(List.of());
+      Map<Long, Optional<Row>> previousRows = foldPreviousRows(histories, key);
       for (ChangeHistory history : histories) {
         try {
-          checkRow(history, key, longest);
+          checkRow(history, key);
+          checkSuffix(listMutations(history, key), longest, previousRows);
         } catch (ViolationException e) {
           reportViolation(history, key, e.getViolation());
         }
@@ -98,8 +103,24 @@ public final class ChangeChecker {
         .toList();
   }
 
-  private void checkRow(ChangeHistory history, String key, List<Change> longest)
-      throws ViolationException {
+  /** Returns the row before each position, as far as a consumer has the whole row. */
+  private static Map<Long, Optional<Row>> foldPreviousRows(
+      List<ChangeHistory> histories, String key) {
+    Map<Long, Optional<Row>> rowsByPosition = new TreeMap<>();
+    for (ChangeHistory history : histories) {
+      Row row = null;
+      for (Delivery delivery : listDeliveries(history, key)) {
+        Change change = delivery.change();
+        if (history.start != StartPosition.LATEST && change.getType() == Change.Type.MUTATION) {
+          rowsByPosition.putIfAbsent(change.getPosition(), Optional.ofNullable(row));
+        }
+        row = change.applyTo(row);
+      }
+    }
+    return rowsByPosition;
+  }
+
+  private void checkRow(ChangeHistory history, String key) throws ViolationException {
     List<Delivery> deliveries = listDeliveries(history, key);
     checkPositions(deliveries);
     RowHistory row = rowHistories.get(key);
@@ -113,7 +134,6 @@ public final class ChangeChecker {
     if (history.start != StartPosition.LATEST) {
       checkFold(deliveries, tableRows.get(key));
     }
-    checkSuffix(listMutations(history, key), longest);
   }
 
   private static void checkPositions(List<Delivery> deliveries) throws ViolationException {
@@ -151,17 +171,51 @@ public final class ChangeChecker {
     }
   }
 
-  private static void checkSuffix(List<Change> changes, List<Change> longest)
+  private static void checkSuffix(
+      List<Change> changes, List<Change> longest, Map<Long, Optional<Row>> previousRows)
       throws ViolationException {
     List<Change> expected = longest.subList(longest.size() - changes.size(), longest.size());
     for (int index = 0; index < changes.size(); index++) {
       Change change = changes.get(index);
       Change other = expected.get(index);
       if (change.getPosition() != other.getPosition()
-          || !Objects.equals(change.applyTo(null), other.applyTo(null))) {
+          || !isSameWrite(change, other, previousRows)) {
         throw new ViolationException(
             Kind.WRONG_CHANGE, "another consumer has %s instead of %s", other, change);
       }
     }
+  }
+
+  /**
+   * A replay can turn an append's suffix into its whole value. Both must then yield the same row.
+   */
+  private static boolean isSameWrite(
+      Change change, Change other, Map<Long, Optional<Row>> previousRows) {
+    List<CellChange> cells = change.getCells();
+    List<CellChange> otherCells = other.getCells();
+    Optional<Row> previous = previousRows.get(change.getPosition());
+    Row row = previous == null ? null : previous.orElse(null);
+    return change.deletesRow() == other.deletesRow()
+        && cells.size() == otherCells.size()
+        && IntStream.range(0, cells.size())
+            .allMatch(index -> isSameCell(cells.get(index), otherCells.get(index)))
+        && (previous == null || Objects.equals(change.applyTo(row), other.applyTo(row)));
+  }
+
+  private static boolean isSameCell(CellChange cell, CellChange other) {
+    return Arrays.equals(cell.column(), other.column())
+        && cell.timestampMillis() == other.timestampMillis()
+        && (cell.type() == other.type()
+            ? Arrays.equals(cell.value(), other.value())
+            : isSuffixOf(cell, other) || isSuffixOf(other, cell));
+  }
+
+  private static boolean isSuffixOf(CellChange suffix, CellChange whole) {
+    int length = whole.value().length;
+    int baseLength = length - suffix.value().length;
+    return suffix.type() == CellChange.Type.SUFFIX
+        && whole.type() == CellChange.Type.VALUE
+        && baseLength > 0
+        && Arrays.equals(Arrays.copyOfRange(whole.value(), baseLength, length), suffix.value());
   }
 }
