@@ -597,7 +597,9 @@ public final class Locator {
     boolean isChanged = isCurrent && update.getVersion() > cache.getOldestVersion();
     boolean isFirstMap = cache.getVersion() == 0;
     if (isCurrent) {
+      List<Address> previousServers = cache.getLiveServers();
       cache.apply(listAnsweredTables(finished.request), deniedTables, update);
+      channels.probeEvictedServers(previousServers, context.tuning().requestTimeoutNanos());
       hasAnnouncedChange = announcedVersion > cache.getOldestVersion();
       channels.identifyBootstrapServers();
       cache.recordTableAges(response.getAgeNanosByTableIdMap(), nowNanos);

@@ -2,11 +2,14 @@ package io.rowshard.client.internal.routing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.rowshard.client.internal.health.MonitoredServer;
+import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.rpc.ClusterNetwork;
 import io.rowshard.protocol.rpc.RpcChannel;
 import io.rowshard.runtime.Address;
 import io.rowshard.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,6 +57,27 @@ public final class ServerChannels {
   /** Makes the bootstrap addresses that the map lists lead only to those servers. */
   void identifyBootstrapServers() {
     network.removeAliases(cache::containsServer);
+  }
+
+  /**
+   * Closes the connections to those of {@code previousServers} that are evicted and stay silent.
+   * After a partition, TCP's backoff would delay the first requests on them by up to its duration.
+   */
+  void probeEvictedServers(List<Address> previousServers, long timeoutNanos) {
+    if (previousServers.equals(cache.getLiveServers())) {
+      return;
+    }
+    Set<Address> liveServers = new HashSet<>(cache.getLiveServers());
+    for (Address address : previousServers) {
+      RpcChannel channel = channels.get(address);
+      if (!liveServers.contains(address) && channel != null && channel.isOpen()) {
+        // A channel disconnects when a call times out without any frame.
+        loop.observe(
+            channel.call(Methods.GET, MonitoredServer.PROBE, timeoutNanos),
+            response -> {},
+            failure -> {});
+      }
+    }
   }
 
   public RpcChannel getChannel(Address address) {
