@@ -27,6 +27,19 @@ The JVM checks the archive against the jars and its checksum, and runs without i
 options, so a wrong entry failed every later start: a log line that the deriving JVM had printed, or an option of JDK 17 after a wrapper script
 had switched to JDK 25. That JVM now logs to standard error, and only a `java` beside its runtime image uses the cache.
 
+### What remains of a start
+
+Seconds after the start command on 30 machines, in four restarts of all nodes:
+
+| Step | Time | Why |
+|---|---|---|
+| A server has started | 0.7-0.9 at the earliest, 1.5-2.3 for the median, 2.3-3.5 for the last | Touching the heap takes up to 3 s of CPU where the host has taken back the killed process's pages. |
+| The first server has registered | 1.9-3.0 | It needs the last coordinator and an election. On one machine, that election took 0.42 s with TLS, of which ZooKeeper's final wait is 0.2 s. |
+| The last has | 2.7-4.7 | After racks have failed in turn, the new owners wait for the slowest of the evicted servers. |
+
+With its archive, a server with TLS starts in 0.8 s on two cores. Neither a start without the optimizing compiler nor one without the archive's checksum saved more than 0.1 s.
+Touching the heap later would spend the same CPU during the backlog, and Java has no supported way to do it in the background. Initializing libraries on a second thread could save about 0.3 s, and risks deadlocks between their initializers. Neither was built.
+
 ## The first failover
 
 A server loaded 110 classes and generated 206 lambdas in its first failover, and 1 and 18 in its second. A node without an archive now loads
@@ -60,7 +73,7 @@ Compilation, not class loading, is most of a restarted server's CPU. One run, si
 | No optimizing compiler | 11.1 | 4.1 | 3.0 | 3.4 |
 
 Each saving in the first half minute makes the event loop, which limits a server's rate, slower for minutes or for good.
-The optimizing compiler cannot be postponed: a method that a directive has excluded stays excluded.
+The optimizing compiler cannot be postponed: a method that a directive has excluded stays excluded. Its [order](compilation-order.md) can be changed.
 
 ## Thread priorities
 
@@ -70,3 +83,4 @@ failed 1.0 million writes with it and 0.65 million without. Only the [optimizing
 
 A node writes its class archive 30 s after its first start with a new release, JDK or configuration. Without the cache, which also holds its JVM options,
 it takes about three times as long to start.
+The archive's dump took 9 s on two idle cores, and 13 to 25 s on a busy server, so it now runs at nice 10. The gain was not measured.

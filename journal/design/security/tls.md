@@ -62,7 +62,7 @@ The relay ran every ready handshake in one iteration, which lasted seconds. Clie
 | Slowest write | 31.6 s | 19.5 s |
 | Failed writes | 8,304 | 0 |
 
-A limit on concurrent handshakes was not built, because idle or distant peers would hold its slots. What remains is the handshakes' own CPU, and the 9,700 that still timed out.
+A limit on concurrent handshakes was not built, because idle or distant peers would hold its slots. The handshakes' own CPU and the 9,700 that still timed out were [addressed later](handshake-cost.md).
 
 ## Rules and figures of release 0.3.0
 

@@ -116,7 +116,8 @@ final class ClassArchive {
   }
 
   private List<String> buildDumpCommand(String classPath) {
-    List<String> command = new ArrayList<>();
+    // The dump takes about 10 s of CPU while the node serves.
+    List<String> command = new ArrayList<>(List.of("nice"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(SHARED_OPTION.asMatchPredicate())
