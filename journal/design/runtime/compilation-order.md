@@ -46,6 +46,7 @@ Servers with different options ran in one cluster at 6,667 rows/s each. Servers 
 The difference in minute 9 was not in the optimized code, whose time was equal. It was in methods that were not optimized yet: 5.7% of the samples, against 1.7%.
 A method with 100 calls a second waits 11 minutes for its check, so that share falls with time; we did not measure beyond 9 minutes.
 Including the compilers, the CPU for a row since the start was 5% lower after 6 minutes in one run, and equal after 8 in another.
+In one bulk load of 15,000 rows/s for each server, two servers used 4 and 12% more than the two others in seconds 60 to 100, without the compilers. With them, the first 100 s cost 10 and 5% less.
 
 ## What failed
 

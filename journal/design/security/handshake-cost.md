@@ -29,6 +29,8 @@ Three servers with one core each, 4,000 clients and 20,000 rows/s were killed, a
 
 The last two rows are one simultaneous pair. In another pair the host withheld a fifth of the CPU, and they failed 119,334 and 64,699 writes. In no run of this table was the p99 under 500 ms within 27 s.
 
+On twelve machines, the next run passed the arrival rate after 9 s instead of 12, although its nodes had no class archive. That run had other hosts, and other changes too.
+
 ## Continuing a handshake
 
 | Option | Outcome |
