@@ -73,6 +73,7 @@ The alternatives were to refuse every tolerant connector with a transformation, 
 
 `MappingGuard` stores a hash of the mapping, and an end of the written offsets, in the metadata of the committed offset. An exact end before each write would cost a commit for each poll.
 So the first write after a commit raises the end to infinity, and the next commit lowers it to what was written. A task that inherits infinity replaces it by the log's end at its first fetch.
+A task that refuses a partition first commits what it has written to the others, which the former mapping could not replay. Checking the whole group before the first write would refuse a live change while an old task still runs.
 The converters are not in the hash, because changing them is the remedy for several errors that stop a task, and their settings hold credentials that rotate.
 
 ## Values across an upgrade

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.rowshard.client.ErrorCode;
 import io.rowshard.client.WriteException;
 import io.rowshard.client.WriteStatus;
+import io.rowshard.protocol.Limits;
 import java.time.Instant;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -117,7 +118,8 @@ final class FailurePolicy implements WriteScheduler.FailureHandler {
   /** Returns whether the rejection can end, and no {@link RejectionRecorder} can make it final. */
   static boolean isPremature(WriteException rejection) {
     if (rejection.getCode() != ErrorCode.INVALID_ARGUMENT) {
-      return rejection.getCode() == ErrorCode.TABLE_NOT_FOUND;
+      return rejection.getCode() == ErrorCode.TABLE_NOT_FOUND
+          && Limits.TABLE_NAME.matcher(rejection.getMutation().getTable()).matches();
     }
     // The servers' clock decides this, and only their message tells it from other causes.
     Matcher matcher = FUTURE_TIME.matcher(String.valueOf(rejection.getMessage()));

@@ -55,6 +55,7 @@ final class MappingGuard {
   private final String mappingHash;
   private final Duration timeout;
   private final Map<TopicPartition, PartitionState> states = new HashMap<>();
+  private @Nullable ConnectException refusal;
 
   MappingGuard(Consumer<?, ?> consumer, String mappingHash, Duration timeout) {
     this.consumer = consumer;
@@ -64,9 +65,12 @@ final class MappingGuard {
 
   /**
    * Call this for each record, in order, before it is mapped. Returns false if Kafka does not
-   * answer, and throws if the record may have been written with another mapping.
+   * answer, or from the first record on that may have been written with another mapping.
    */
   boolean tryCheckRecord(TopicPartition partition, long offset) {
+    if (refusal != null) {
+      return false;
+    }
     if (states.containsKey(partition)) {
       return true;
     }
@@ -81,7 +85,9 @@ final class MappingGuard {
     state.committableOffset = offset;
     if (end != null && offset < end) {
       if (!metadata.group(1).equals(mappingHash)) {
-        throw createRefusal(partition, offset);
+        refusal = createRefusal(partition, offset);
+        LOG.warn("The task stops once its writes are committed: {}", refusal.getMessage());
+        return false;
       }
       state.storedEnd = end;
       state.writtenEnd = Math.min(end, findLogEnd(partition));
@@ -143,6 +149,11 @@ final class MappingGuard {
       }
     }
     return result;
+  }
+
+  /** Returns why the task must stop, or null. */
+  @Nullable ConnectException getRefusal() {
+    return refusal;
   }
 
   void removePartitions(Collection<TopicPartition> partitions) {

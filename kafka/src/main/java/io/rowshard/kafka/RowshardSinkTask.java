@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -67,6 +68,9 @@ public final class RowshardSinkTask extends SinkTask {
   private boolean isBufferFull;
   private boolean hasReporter;
   private boolean hasRetainedFailures;
+
+  /** Whether a commit since the guard's refusal has covered all records that the task wrote. */
+  private boolean isDrained;
 
   /** Ends all commits. Only an exception from {@link #put} stops a task, so that throws it. */
   private @Nullable RuntimeException fatalFailure;
@@ -139,6 +143,14 @@ public final class RowshardSinkTask extends SinkTask {
     if (fatalFailure != null) {
       throw fatalFailure;
     }
+    ConnectException refusal = findRefusal();
+    if (refusal != null) {
+      // Records that stayed uncommitted with this mapping would make a task refuse the former one.
+      if (isDrained) {
+        throw refusal;
+      }
+      context.requestCommit();
+    }
     try {
       worker.checkTolerance();
       partitionControl.startBatch(records);
@@ -197,6 +209,10 @@ public final class RowshardSinkTask extends SinkTask {
     }
   }
 
+  private @Nullable ConnectException findRefusal() {
+    return mappingGuard == null ? null : mappingGuard.getRefusal();
+  }
+
   private void applyBackpressure() {
     boolean wasBufferFull = isBufferFull;
     isBufferFull = !scheduler.awaitPendingBytes(bufferBytes, MAX_WAIT_NANOS);
@@ -234,6 +250,8 @@ public final class RowshardSinkTask extends SinkTask {
                 (unused, current) ->
                     offset < current.offset() ? new OffsetAndMetadata(offset) : current));
     var confirmed = standbyOffsets == null ? offsets : standbyOffsets.confirmOffsets(offsets);
+    isDrained =
+        findRefusal() != null && scheduler.getPendingBytes() == 0 && confirmed.equals(offsets);
     return mappingGuard == null
         ? confirmed
         : mappingGuard.prepareCommit(currentOffsets.keySet(), confirmed);
@@ -251,7 +269,7 @@ public final class RowshardSinkTask extends SinkTask {
             });
   }
 
-  /** Returns false if the record must be held, because the group's coordinator has not answered. */
+  /** Returns false if the record must be held for the {@link MappingGuard}. */
   private boolean tryAddRecord(SinkRecord record) {
     TopicPartition partition = PendingRecord.getPartition(record);
     long offset = record.originalKafkaOffset();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.base.Throwables;
 import io.rowshard.client.ErrorCode;
@@ -45,6 +46,8 @@ import org.apache.kafka.connect.transforms.Flatten;
 import org.apache.kafka.connect.transforms.RegexRouter;
 import org.apache.kafka.connect.transforms.Transformation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * Runs the task in Kafka's {@code WorkerSinkTask} under seeded pauses, rebalances, restarts,
@@ -58,6 +61,11 @@ final class WorkerSimulationTest {
   private static final int FAULT_STEP_COUNT = 250;
   private static final int MAX_RECOVERY_STEP_COUNT = 3000;
   private static final String CHANGED_PREFIX = "changed-";
+  private static final String SCHEMA_FORMAT =
+      """
+      {"type": "struct", "fields": [{"field": "operation", "type": "string"},
+        {"field": "v", "type": "string"}, {"field": "prefix", "type": "string", "default": "%s"}]}
+      """;
   private static final String QUEUE_FAILURE = "injected failure of the dead-letter queue";
   private static final List<TopicPartition> PARTITIONS =
       IntStream.range(0, 3).mapToObj(index -> new TopicPartition("events", index)).toList();
@@ -177,11 +185,98 @@ final class WorkerSimulationTest {
         refusalCount++;
       }
       simulation.finishAllWrites();
-      assertThat(simulation.table.appliedKeys)
-          .as("seed=%s", seed)
-          .noneMatch(key -> simulation.table.appliedKeys.contains(CHANGED_PREFIX + key));
+      assertThat(simulation.listRepeatedKeys()).as("seed=%s", seed).isEmpty();
     }
     assertThat(refusalCount).isPositive();
+  }
+
+  @Test
+  void restoredMappingContinuesAfterARefusal() {
+    int refusalCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Simulation simulation = new Simulation(seed);
+      simulation.runWithFaults(1 + seed % FAULT_STEP_COUNT);
+      simulation.idempotencyKey = CHANGED_PREFIX + "${position}";
+      if (catchThrowable(simulation::runWithoutFaults) == null) {
+        continue;
+      }
+      refusalCount++;
+      simulation.driver.stopTask();
+      simulation.idempotencyKey = SinkConfig.DEFAULT_IDEMPOTENCY_KEY;
+
+      simulation.runWithoutFaults();
+
+      assertThat(simulation.table.values).as("seed=%s", seed).isEqualTo(simulation.expectedValues);
+    }
+    assertThat(refusalCount).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void restoredMappingContinuesAfterACrashWithTheChangedOne() {
+    Simulation simulation = new Simulation(0);
+    simulation.crashAfterFirstWrite(PARTITIONS.get(0));
+    simulation.idempotencyKey = CHANGED_PREFIX + "${position}";
+    simulation.crashAfterFirstWrite(PARTITIONS.get(1));
+    Throwable thrown = null;
+
+    for (String prefix : List.of("", CHANGED_PREFIX, "")) {
+      simulation.idempotencyKey = prefix + "${position}";
+      thrown = catchThrowable(simulation::runWithoutFaults);
+      if (thrown != null) {
+        assertThat(thrown).hasStackTraceContaining("could count twice");
+        simulation.driver.stopTask();
+      }
+    }
+
+    boolean isRefused = thrown != null;
+    assertSoftly(softly -> softly.assertThat(isRefused).isFalse());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void skippedPrematureRecordHasNoEffectInAReplay() {
+    Simulation simulation = new Simulation(0);
+    simulation.isTableAbsent = true;
+    simulation.skipsPremature = true;
+    simulation.runWithoutFaults();
+    assertThat(simulation.deadLetters).hasSize(PARTITIONS.size() * RECORD_COUNT);
+    simulation.isTableAbsent = false;
+    simulation.committedOffsets.clear();
+
+    simulation.runWithoutFaults();
+
+    assertSoftly(softly -> softly.assertThat(simulation.table.appliedKeys).isEmpty());
+  }
+
+  /** Release 0.3.0 and Connect's REST API commit offsets without metadata. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void changedMappingDoesNotApplyRecordsAgainAfterOffsetsWithoutMetadata() {
+    Simulation simulation = new Simulation(0);
+    simulation.runWithoutFaults();
+    simulation.committedOffsets.replaceAll((partition, offset) -> new OffsetAndMetadata(0));
+    simulation.idempotencyKey = CHANGED_PREFIX + "${position}";
+
+    // A fix may stop the task instead.
+    var unused = catchThrowable(simulation::runWithoutFaults);
+
+    assertSoftly(softly -> softly.assertThat(simulation.listRepeatedKeys()).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void changedConverterDoesNotApplyUncommittedRecordsAgain() {
+    Simulation simulation = new Simulation(0);
+    simulation.idempotencyKey = "${value.prefix}${position}";
+    simulation.defaultPrefix = "";
+    simulation.crashAfterFirstWrite(PARTITIONS.get(0));
+    simulation.defaultPrefix = CHANGED_PREFIX;
+
+    // A fix may stop the task instead.
+    var unused = catchThrowable(simulation::runWithoutFaults);
+
+    assertSoftly(softly -> softly.assertThat(simulation.listRepeatedKeys()).isEmpty());
   }
 
   @Test
@@ -217,6 +312,9 @@ final class WorkerSimulationTest {
     private Transformation<SinkRecord> transformation = new RegexRouter<>();
     private String idempotencyKey = SinkConfig.DEFAULT_IDEMPOTENCY_KEY;
     private long maxEventTimeMillis = Long.MAX_VALUE;
+
+    /** Unless null, the converter has a schema with this default for the absent field prefix. */
+    private String defaultPrefix;
 
     /** Whether the task's thread takes all of a quota before a write's callback can use it. */
     private boolean refusesCallbackWrites;
@@ -261,10 +359,28 @@ final class WorkerSimulationTest {
       }
     }
 
+    void crashAfterFirstWrite(TopicPartition partition) {
+      hasFaults = false;
+      startTask();
+      consumer.scheduleRebalance(Rebalance.EAGER, List.of(partition), () -> {});
+      int keyCount = table.appliedKeys.size();
+      for (int step = 0; table.appliedKeys.size() == keyCount; step++) {
+        assertThat(step).isLessThan(MAX_RECOVERY_STEP_COUNT);
+        runStep();
+      }
+    }
+
     void finishAllWrites() {
       while (!writes.isEmpty()) {
         finishWrite(writes.remove());
       }
+    }
+
+    /** Returns the keys of the records that have also taken effect with the changed mapping. */
+    List<String> listRepeatedKeys() {
+      return table.appliedKeys.stream()
+          .filter(key -> table.appliedKeys.contains(CHANGED_PREFIX + key))
+          .toList();
     }
 
     void checkResult() {
@@ -331,7 +447,11 @@ final class WorkerSimulationTest {
               random);
       consumer.scheduleRebalance(Rebalance.EAGER, PARTITIONS, () -> {});
       var converter = new ExactJsonConverter();
-      converter.configure(Map.of("schemas.enable", "false"), /* isKey= */ false);
+      Map<String, String> converterSettings =
+          defaultPrefix == null
+              ? Map.of("schemas.enable", "false")
+              : Map.of("schema.content", SCHEMA_FORMAT.formatted(defaultPrefix));
+      converter.configure(converterSettings, /* isKey= */ false);
       Map<String, String> settings =
           TestSettings.createConnectorSettings(
               "127.0.0.1:7400",
@@ -347,6 +467,7 @@ final class WorkerSimulationTest {
               "rowshard.buffer.bytes=6000");
       // Each reading of the clock ends the task's current wait or backoff.
       var task = new RowshardSinkTask(config -> this, () -> taskNanos += SECONDS.toNanos(11));
+      converterSettings.forEach((name, value) -> settings.put("value.converter." + name, value));
       isPaused = false;
       driver =
           new WorkerTaskDriver(

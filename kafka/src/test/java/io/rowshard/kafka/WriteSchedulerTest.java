@@ -227,6 +227,25 @@ final class WriteSchedulerTest {
         .hasMessageContaining(code.name());
   }
 
+  @Test
+  void recordWithAnInvalidTableNameIsSkipped() {
+    FailurePolicy policy =
+        new FailurePolicy(
+            true,
+            /* skipsExpired= */ false,
+            /* skipsPremature= */ false,
+            /* isTableFromContent= */ true,
+            null);
+
+    for (String table : List.of("", "t".repeat(256), "billing\n")) {
+      Delete delete = new Delete(table, new byte[1]);
+      var failure =
+          new WriteException(
+              WriteStatus.NOT_APPLIED, ErrorCode.TABLE_NOT_FOUND, delete, "injected", null);
+      assertThat(policy.handleFailure(createRecord(0), failure)).isFalse();
+    }
+  }
+
   private void runTasks(int seed, boolean isKeyed) {
     Random random = new Random(seed);
     List<Mutation> mutations =

@@ -1,5 +1,7 @@
 package io.rowshard.protocol;
 
+import java.util.regex.Pattern;
+
 /** The limits that clients, servers and coordinators must agree on. */
 public final class Limits {
   /** Every file has a replica on this many machines, so writes need as many. */
@@ -11,6 +13,7 @@ public final class Limits {
   /** Any this many shards of a coded file determine the others. */
   public static final int DATA_SHARD_COUNT = 6;
 
+  public static final Pattern TABLE_NAME = Pattern.compile("[^\\p{Cntrl}]{1,255}");
   public static final int MAX_ROW_KEY_BYTES = 4 << 10;
   public static final int MAX_COLUMN_NAME_BYTES = 1 << 10;
 

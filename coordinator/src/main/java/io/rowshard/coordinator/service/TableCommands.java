@@ -24,7 +24,6 @@ import io.rowshard.protocol.rpc.RpcException.Code;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class TableCommands {
   private static final Logger LOG = LoggerFactory.getLogger(TableCommands.class);
-  private static final Pattern TABLE_NAME = Pattern.compile("[^\\p{Cntrl}]{1,255}");
   private static final int MAX_SPLIT_KEY_COUNT = 250_000;
   private static final int MAX_OPTIONS_BYTES = 64 << 10;
   private static final int MAX_SCHEMA_BYTES = 128 << 10;
@@ -94,7 +92,7 @@ final class TableCommands {
 
   static void validateName(String kind, String name) throws RpcException {
     requireValid(
-        TABLE_NAME.matcher(name).matches(),
+        Limits.TABLE_NAME.matcher(name).matches(),
         "a " + kind + " name must have 1 to 255 characters and no control character");
   }
 
