@@ -44,6 +44,7 @@ final class LogRead {
 
   private final long committedLsn;
   private final LongPredicate reserver;
+  private final boolean isDeferrable;
   private final List<Selection> selections = new ArrayList<>();
   private final Set<SegmentRead> unfinishedReads = new LinkedHashSet<>();
   private final Queue<SegmentRead> unstartedReads = new ArrayDeque<>();
@@ -58,7 +59,8 @@ final class LogRead {
       List<FencedSegment> segments,
       long committedLsn,
       List<ReplayFilter> filters,
-      LongPredicate reserver) {
+      LongPredicate reserver,
+      boolean isDeferrable) {
     checkArgument(
         filters.stream().mapToLong(ReplayFilter::rangeId).distinct().count() == filters.size(),
         "filters=%s name a range twice",
@@ -77,6 +79,7 @@ final class LogRead {
             .toList();
     this.committedLsn = committedLsn;
     this.reserver = reserver;
+    this.isDeferrable = isDeferrable;
     this.startNanos = context.getNowNanos();
     for (ReplayFilter filter : filters) {
       selections.add(
@@ -111,6 +114,7 @@ final class LogRead {
             decoder,
             segments.get(index),
             this::listFilters,
+            isDeferrable,
             page -> addPage(index, page));
     unfinishedReads.add(read);
     unstartedReads.add(read);

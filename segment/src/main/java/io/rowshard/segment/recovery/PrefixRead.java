@@ -73,6 +73,7 @@ final class PrefixRead {
             decoder,
             segment,
             () -> List.of(LogRead.toMessage(filter)),
+            /* isDeferrable= */ false,
             page -> addPage(segment, page));
     context
         .loop()
