@@ -43,12 +43,6 @@ public interface FencedLog {
    */
   CompletableFuture<List<Records>> readRecords(List<ReplayFilter> filters, LongPredicate reserver);
 
-  /** Like {@link #readRecords}, but holders whose appends are late serve it slowly. */
-  default CompletableFuture<List<Records>> readDeferrableRecords(
-      List<ReplayFilter> filters, LongPredicate reserver) {
-    return readRecords(filters, reserver);
-  }
-
   /**
    * Like {@link #readRecords}, for records that do not fit in memory at once. It reads pages in log
    * order, and ends after the first that {@code reserver} refuses.

@@ -64,12 +64,6 @@ final class BackgroundRate {
     return isCongested;
   }
 
-  /** Returns whether an append was late in this interval, or the rate has not recovered since. */
-  boolean isReduced(long nowNanos) {
-    adjustRate(nowNanos);
-    return isAppendDelayed || bytesPerSecond < INITIAL_BYTES_PER_SECOND;
-  }
-
   double getBytesPerSecond() {
     return bytesPerSecond;
   }

@@ -153,11 +153,6 @@ public final class IoScheduler {
     return rate.isCongested(loop.getMonotonicNanos());
   }
 
-  /** Returns whether an append has recently been late. */
-  public boolean areAppendsLate() {
-    return rate.isReduced(loop.getMonotonicNanos());
-  }
-
   /** Returns the current limit of all background operations together. */
   public double getBytesPerSecond() {
     return rate.getBytesPerSecond();

@@ -44,7 +44,6 @@ final class LogRead {
 
   private final long committedLsn;
   private final LongPredicate reserver;
-  private final boolean isDeferrable;
   private final List<Selection> selections = new ArrayList<>();
   private final Set<SegmentRead> unfinishedReads = new LinkedHashSet<>();
   private final Queue<SegmentRead> unstartedReads = new ArrayDeque<>();
@@ -59,8 +58,7 @@ final class LogRead {
       List<FencedSegment> segments,
       long committedLsn,
       List<ReplayFilter> filters,
-      LongPredicate reserver,
-      boolean isDeferrable) {
+      LongPredicate reserver) {
     checkArgument(
         filters.stream().mapToLong(ReplayFilter::rangeId).distinct().count() == filters.size(),
         "filters=%s name a range twice",
@@ -79,7 +77,6 @@ final class LogRead {
             .toList();
     this.committedLsn = committedLsn;
     this.reserver = reserver;
-    this.isDeferrable = isDeferrable;
     this.startNanos = context.getNowNanos();
     for (ReplayFilter filter : filters) {
       selections.add(
@@ -114,7 +111,6 @@ final class LogRead {
             decoder,
             segments.get(index),
             this::listFilters,
-            isDeferrable,
             page -> addPage(index, page));
     unfinishedReads.add(read);
     unstartedReads.add(read);

@@ -73,7 +73,6 @@ final class PrefixRead {
             decoder,
             segment,
             () -> List.of(LogRead.toMessage(filter)),
-            /* isDeferrable= */ false,
             page -> addPage(segment, page));
     context
         .loop()

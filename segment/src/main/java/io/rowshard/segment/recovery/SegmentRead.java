@@ -27,7 +27,6 @@ final class SegmentRead {
   private final PageDecoder decoder;
   private final FencedSegment segment;
   private final Supplier<List<RecordFilter>> filters;
-  private final boolean isDeferrable;
   private final Consumer<ReplayPage> onPage;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private final List<Holder> unusedHolders;
@@ -42,14 +41,12 @@ final class SegmentRead {
       PageDecoder decoder,
       FencedSegment segment,
       Supplier<List<RecordFilter>> filters,
-      boolean isDeferrable,
       Consumer<ReplayPage> onPage) {
     this.context = context;
     this.peers = peers;
     this.decoder = decoder;
     this.segment = segment;
     this.filters = filters;
-    this.isDeferrable = isDeferrable;
     this.onPage = onPage;
     this.unusedHolders = new ArrayList<>(segment.holders());
     this.nextLsn = segment.firstLsn();
@@ -141,7 +138,6 @@ final class SegmentRead {
             .addAllFilters(filters.get())
             .setRemote(!peers.isLocal(holder.getServerId()))
             .setAcceptsParts(true)
-            .setDeferrable(isDeferrable)
             .build();
     peers.call(
         holder.getServerId(),

@@ -5,7 +5,6 @@ import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -36,14 +35,9 @@ import org.slf4j.LoggerFactory;
  * arrive before a background thread starts it. Several replicas are in progress at once, so that
  * neither the disk nor that thread waits for a busy event loop. Pages for other servers are sent as
  * background operations, which yield to the appends of live logs.
- *
- * <p>While those appends are late, the scans that no write waits for run one at a time, and take at
- * most half of the time. The logs of a failed rack would otherwise take all CPU and bandwidth.
  */
 final class ReplayReader {
   private static final Logger LOG = LoggerFactory.getLogger(ReplayReader.class);
-
-  private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(200);
 
   private enum Step {
     LOAD,
@@ -65,9 +59,6 @@ final class ReplayReader {
 
   /** The time of each step, over all scans since the reader was idle. */
   private final Map<Step, Long> millisByStep = new EnumMap<>(Step.class);
-
-  /** Whether a deferrable scan is running, or its pause. */
-  private boolean isDeferring;
 
   private int scanCount;
   private long pageBytes;
@@ -92,41 +83,24 @@ final class ReplayReader {
   private void startScans() {
     while (runningScans.size() < context.config().getConcurrentScanCount()) {
       // A load may evict replicas that are still needed, so those go first.
-      Scan scan =
-          waitingScans.values().stream()
-              .filter(each -> !runningScans.containsKey(each.name))
-              .filter(each -> !(isDeferring && each.isDeferrable))
-              .min(
-                  comparing((Scan each) -> each.isDeferrable)
-                      .thenComparing(each -> !cache.contains(each.name)))
+      ReplicaName name =
+          waitingScans.keySet().stream()
+              .filter(each -> !runningScans.containsKey(each))
+              .min(comparing(each -> !cache.contains(each)))
               .orElse(null);
-      if (scan == null) {
+      if (name == null) {
         return;
       }
-      waitingScans.remove(scan.name);
-      runningScans.put(scan.name, scan);
-      if (scan.isDeferrable && context.scheduler().areAppendsLate()) {
-        isDeferring = true;
-        scan.isPaced = true;
-      }
+      Scan scan = requireNonNull(waitingScans.remove(name));
+      runningScans.put(name, scan);
       scan.start();
     }
   }
 
   private void finishScan(ReplicaName name) {
-    Scan scan = requireNonNull(runningScans.remove(name));
-    if (scan.isPaced) {
-      context
-          .loop()
-          .schedule(
-              Math.min(MAX_PAUSE_NANOS, context.getNowNanos() - scan.startNanos),
-              () -> {
-                isDeferring = false;
-                startScans();
-              });
-    }
+    runningScans.remove(name);
     startScans();
-    if (runningScans.isEmpty() && waitingScans.isEmpty() && scanCount > 0) {
+    if (runningScans.isEmpty() && scanCount > 0) {
       LOG.info(
           "Served {} bytes of a closed log in {} scans; steps in ms: {}",
           pageBytes,
@@ -146,9 +120,6 @@ final class ReplayReader {
     private final List<Read> reads = new ArrayList<>();
 
     private boolean isClosed;
-    private boolean isDeferrable = true;
-    private boolean isPaced;
-    private long startNanos;
     private long stepStartNanos;
 
     Scan(ReplicaName name) {
@@ -156,7 +127,6 @@ final class ReplayReader {
     }
 
     synchronized boolean tryAddRead(Read read) {
-      isDeferrable &= read.request.getDeferrable() && read.request.getRemote();
       return !isClosed && reads.add(read);
     }
 
@@ -167,8 +137,7 @@ final class ReplayReader {
     }
 
     void start() {
-      startNanos = context.getNowNanos();
-      stepStartNanos = startNanos;
+      stepStartNanos = context.getNowNanos();
       context.loop().observe(cache.load(name), this::scanContent, this::failReads);
     }
 

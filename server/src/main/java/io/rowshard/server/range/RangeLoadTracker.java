@@ -6,7 +6,6 @@ import io.rowshard.protocol.client.MutationView;
 /** Measures one range's request rates. */
 public final class RangeLoadTracker {
   private final LoadSplitDetector splitDetector = new LoadSplitDetector();
-  private boolean hasReadModifyWrites;
   private long rowCount;
   private long byteCount;
   private long readCount;
@@ -17,14 +16,8 @@ public final class RangeLoadTracker {
 
   public void addWrite(MutationView mutation, long clusterMillis) {
     rowCount++;
-    hasReadModifyWrites |= !mutation.getType().isBlindWrite();
     byteCount += mutation.getLength();
     splitDetector.addWrite(mutation, clusterMillis);
-  }
-
-  /** Returns whether the range has had a write that cannot be a pending record. */
-  public boolean hasReadModifyWrites() {
-    return hasReadModifyWrites;
   }
 
   public void addRead() {
