@@ -4,5 +4,5 @@
 - **Symptom:** a second after its restart, a server's loop was 409 ms late, and it was evicted with `SEVERE_DELAY`. It still had no range when the check's `undrain` timed out after 60 s. No write was lost.
 - **Cause:** one step of 167 ms sufficed for an eviction. The quarantine was then tripled for the lost capacity, and doubled because the restart counted as an earlier incident. That makes 60 s before the first range, and 60 s more for the rest.
 - **Fix:** [one cost](../../design/failover/eviction-cost.md) decides the eviction, and that delay costs less. A restart no longer lengthens a quarantine for slowness, and the capacity returns 44 s after the delay has ended.
-- **Cost:** a server whose loop stays over half a second late is still evicted, because its ranges then wait too long for moves.
+- **Cost:** a server whose loop stays over 0.7 s late, or that hardly runs, is still evicted. The `upgrade` job has not been repeated on starved cores.
 - **Test:** `SlowServerTest.restartedServerWithALateLoopIsNotEvictedAndGetsItsShare`.

@@ -17,8 +17,8 @@ The difference is how long planned moves take. That process cannot run in nine t
 | Cost | Formula |
 |---|---|
 | Staying | A typical wait, multiplied by the time until moves relieve the server |
-| The typical wait | The median write, or half of the longest step |
-| The time of the moves | The longest of 1 s divided by the share in which the process runs, eight steps or commits, and the time that they have taken so far, multiplied by the share of the ranges that remains |
+| The typical wait | The median write, or a typical step, which is half of the longest wait of a timer, a sync or a heartbeat |
+| The time of the moves | The longest of 1 s divided by the share in which the process runs, eight typical steps or commits, and the time that they have taken so far, multiplied by the share of the ranges that remains |
 | An eviction | The square of its stall, which is 1 s or 16 times the usual delay. It is four times that for a recovering server, and grows with the load that failures have added to the survivors. |
 
 This deleted the severe limit, `SHED_TIMEOUT` with the measurement of stalled moves, the exception that preferred shedding after many failures, and the quarantine that grew with the lost capacity.
@@ -71,6 +71,8 @@ The last run had a second stall of 3.1 s while that server had no ranges, whose 
 - **The time of moves from the CPU alone.** A disk of 1 s then stalled writes for up to 1.8 s in three of eight seeds, and 20% of packet loss for up to 2.4 s. Their moves are slow for their steps.
 - **Six steps without commits.** It fixed the disk. With packet loss, half of the seeds still waited for moves, because a tick in which no write finished looked like a normal delay. Such a tick now keeps the last median.
 - **A stall of eight times the usual delay.** On 30 busy machines, evictions stalled for about 3 s, and that ratio would evict there sooner than 0.3.0. The tables above were measured with it.
+- **Eight of the longest step.** Just after the catch-up of 30 machines, it evicted cold servers with a median write of 560 to 750 ms, which 0.3.0 would have kept. In a replay of that run's heartbeats, the ratio of 16 still evicted two, and with the typical step none.
+  The replay omits the time that moves have taken, and has no reports from after each real eviction. The tables above predate this change too. With it, one of twelve seeds with 20% of packet loss sheds instead, and takes 9 s.
 - **A stalled commit as a wait,** on paper: one stall of 1 s would evict the server at the moment it ended.
 
 ### Taking ranges from a server that is behind

@@ -66,6 +66,22 @@ On one machine, a SIGSTOP stalled puts for 0.6 s.
 Five servers, the coordinators and a generator then shared three cores with unrelated jobs for 20 minutes, 83% busy on average.
 Three SIGKILLs caused three evictions, and there was no other.
 
+## A shorter silence timeout
+
+We replayed the heartbeats of two runs on machines: 51,338 gaps of 30 servers, and 24,679 of 12 servers with TLS on harsher hosts. Those runs evicted silent servers 0.37 to 0.61 s after their last heartbeat.
+A gap above the timeout evicts only if the probes fail too, so the counts are upper bounds.
+
+| Timeout | Its median, s: 30; 12 servers | Gaps above it |
+|---|---|---|
+| 2.5 times the longest gap, which halves in 60 s (kept) | 0.37; 0.39 | 0; 1 |
+| It halves in 20 s | 0.26; 0.30 | 0; 2 |
+| Twice the gap | 0.30; 0.31 | 0; 3 |
+| The interval, plus 2.5 times the rest of the gap | 0.23; 0.25 | 1; 5 |
+| As kept, but a gap counts only as far as the sender had it too | 0.28; 0.36 | Not comparable |
+
+Each variant gains about 0.1 s. But 300 servers send 430,000 heartbeats in three minutes, and may have three mistaken evictions, so these samples cannot show that any is safe. Nothing was changed.
+Most long gaps of the second run were 0.28 to 0.34 s at the coordinator and normal at the sender, as after one retransmission. The last row ignores those, and is the one to try, with a link that loses 10% of its packets.
+
 ## Evictions just before an outage
 
 A power cut reaches machines over about a second, and the coordinator evicts the first quarter of them. Seven of 30 servers restarted with no

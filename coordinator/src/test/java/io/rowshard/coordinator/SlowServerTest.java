@@ -70,6 +70,18 @@ class SlowServerTest {
     assertThat(cluster.getCount("evictions")).isEqualTo(expectedEvictionCount);
   }
 
+  /** The delays are those of a virtual machine that compiled its code after a restart of all. */
+  @Test
+  void coldServerShedsLoadInsteadOfBeingEvicted() {
+    ControlPlane cluster = new ControlPlane(6, 60);
+    cluster.servers.get(0).health.setLoopDelayMillis(405).setRoundTripMillis(543);
+
+    runWithDelays(cluster, 6, (index, rangeCount) -> index == 0 ? 557 : 85);
+
+    assertThat(cluster.countOpenRanges().get(0)).isZero();
+    assertThat(cluster.getCount("evictions")).isZero();
+  }
+
   /** Each release is prompt enough, but together they would take 20 s. */
   @Test
   void serverWhoseMovesAdvanceSlowlyIsEvicted() {

@@ -38,12 +38,15 @@ record DelayCost(double moveSeconds, int rangeCount, long excessNanos) {
 
   /** Returns the cost of the server's present delay until planned moves have relieved it. */
   double computeStayCost(Observation server) {
-    // A read waits for half of the longest step on average.
-    double waitSeconds = Math.max(server.medianDelayMillis(), server.stepDelayMillis() / 2) / 1e3;
+    // The report has the longest step, and a typical one takes half as long.
+    double stepSeconds = server.stepDelayMillis() / 2e3;
+    double waitSeconds = Math.max(server.medianDelayMillis() / 1e3, stepSeconds);
     double runShare = Math.max(MIN_RUN_SHARE, 1 - server.recentCpuPressure());
-    double stepSeconds = Math.max(server.stepDelayMillis() / 1e3, server.logStallNanos() / 1e9);
     return waitSeconds
-        * Doubles.max(moveSeconds, MIN_MOVE_RUN_SECONDS / runShare, MOVE_STEP_COUNT * stepSeconds);
+        * Doubles.max(
+            moveSeconds,
+            MIN_MOVE_RUN_SECONDS / runShare,
+            MOVE_STEP_COUNT * Math.max(stepSeconds, server.logStallNanos() / 1e9));
   }
 
   /**
