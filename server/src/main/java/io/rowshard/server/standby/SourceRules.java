@@ -39,6 +39,25 @@ public final class SourceRules {
         : null;
   }
 
+  /**
+   * Returns the primary's row cutoff at {@code response}. Release 0.3.0 sends none, and the
+   * mirrored expiry time lags by up to a minute. Reads fail while the spans of a range differ that
+   * much, so the cutoff of the primary's other servers counts too.
+   *
+   * @param earlierCutoffMillis the highest that any server had sent before the request, or 0
+   */
+  static long chooseRowCutoffMillis(
+      ReadChangesResponse response,
+      TableInfo standby,
+      long watermarkMillis,
+      long earlierCutoffMillis) {
+    if (response.hasRowCutoffMillis()) {
+      return response.getRowCutoffMillis();
+    }
+    long timeMillis = Math.min(watermarkMillis, standby.getReplication().getRetentionTimeMillis());
+    return Math.max(earlierCutoffMillis, TableExpiry.computeRowCutoffMillis(standby, timeMillis));
+  }
+
   private static int computeSchemaChecksum(TableInfo table) {
     CRC32C checksum = new CRC32C();
     checksum.update(table.getSchema().asReadOnlyByteBuffer());

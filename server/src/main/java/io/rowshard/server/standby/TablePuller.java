@@ -10,7 +10,6 @@ import com.google.common.collect.Lists;
 import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.cluster.ClusterMap;
 import io.rowshard.protocol.cluster.ReplicationRoles;
-import io.rowshard.protocol.cluster.TableExpiry;
 import io.rowshard.protocol.proto.ChangePage;
 import io.rowshard.protocol.proto.ReadChangesRequest;
 import io.rowshard.protocol.proto.ReadChangesResponse;
@@ -87,6 +86,9 @@ final class TablePuller {
   private final List<Verification> verifications = new ArrayList<>();
 
   private boolean isClosed;
+
+  /** The highest row cutoff that a server of the primary has sent. */
+  private long sourceCutoffMillis;
 
   /** An upper bound of the primary's time less the monotonic time, from the last response. */
   private OptionalLong sourceOffsetMillis = OptionalLong.empty();
@@ -248,6 +250,9 @@ final class TablePuller {
 
     private long sendNanos;
 
+    /** {@link #sourceCutoffMillis} before the primary sampled its closed position. */
+    private long earlierCutoffMillis;
+
     Call(SourceServer server, @Nullable PendingVerification pending) {
       this.server = server;
       byteLimit = server.limit.chooseBytes(memory.getLimitBytes(), intervals.getServers().size());
@@ -279,6 +284,7 @@ final class TablePuller {
       }
       sendMillis = clock.getTimestampMillis();
       sendNanos = loop.getMonotonicNanos();
+      earlierCutoffMillis = sourceCutoffMillis;
       loop.observe(
           getChannel(server.address)
               .callWhileResponsive(
@@ -298,6 +304,7 @@ final class TablePuller {
                       .formatted(missingRule, server.address));
             } else {
               server.problem = "";
+              sourceCutoffMillis = Math.max(sourceCutoffMillis, response.getRowCutoffMillis());
               server.limit.recordResponse(
                   byteLimit,
                   response.getSerializedSize(),
@@ -342,14 +349,10 @@ final class TablePuller {
     private StandbySink.SourceTimes getSourceTimes(ReadChangesResponse response) {
       // The earlier time has passed at the sample, unless the clocks of both clusters are ahead.
       long watermarkMillis = Math.min(response.getWatermarkMillis(), sendMillis);
-      TableInfo table = getTable();
       return new StandbySink.SourceTimes(
           watermarkMillis,
-          response.hasRowCutoffMillis()
-              ? response.getRowCutoffMillis()
-              : TableExpiry.computeRowCutoffMillis(
-                  table,
-                  Math.min(watermarkMillis, table.getReplication().getRetentionTimeMillis())),
+          SourceRules.chooseRowCutoffMillis(
+              response, getTable(), watermarkMillis, earlierCutoffMillis),
           response.getKeyCutoffMillis());
     }
 
