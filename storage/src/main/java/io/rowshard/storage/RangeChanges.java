@@ -150,8 +150,7 @@ final class RangeChanges implements ChangeSource {
   @Override
   public long getCurrentPosition() {
     PositionAllocator positions = state.engine.positions();
-    return Math.max(
-        getLastPosition(), positions.getTerms().findIdlePosition(positions.getLastPosition()));
+    return positions.getTerms().findReaderPosition(getLastPosition(), positions.getLastPosition());
   }
 
   @Override

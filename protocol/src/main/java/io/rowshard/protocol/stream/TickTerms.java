@@ -34,16 +34,21 @@ public record TickTerms(List<TickTerm> terms) {
   }
 
   /**
-   * Returns the highest position up to {@code closedPosition} that a reader may get from a range
-   * without a later change. It lags by a tick, because a copy of the coordinators can have a tick
-   * that a server learns only after its next write.
+   * Returns the position of a reader that has a range's last change, at {@code lastPosition}. It
+   * leaves that change only for the start of a tick that is at least two later, because a copy of
+   * the coordinators can have a tick that a server learns only after its next write. That start
+   * lags {@code closedPosition} by a tick, so a cursor that merges spans is never verified.
    */
-  public long findIdlePosition(long closedPosition) {
+  public long findReaderPosition(long lastPosition, long closedPosition) {
     long tick = Positions.getTick(closedPosition);
-    long previousStart = Positions.getTickStart(Math.max(0, tick - 1));
-    return findTermId(previousStart) == findTermId(closedPosition)
-        ? previousStart
-        : Positions.getTickStart(tick);
+    long previousTick = Math.max(0, tick - 1);
+    long idleTick =
+        findTermId(Positions.getTickStart(previousTick)) == findTermId(closedPosition)
+            ? previousTick
+            : tick;
+    return idleTick < Positions.getTick(lastPosition) + 2
+        ? lastPosition
+        : Positions.getTickStart(idleTick);
   }
 
   /**

@@ -112,6 +112,30 @@ class ChangeCursorScenarioTest {
     assertThat(survivor.catchUp().listValues()).containsExactly("kept", "rewritten");
   }
 
+  /** The servers lack the copy's last tick, and the reader continues for up to three more. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 800, 1_300, 1_800, 2_300, 2_800})
+  void rollbackExpiresACursorThatHasBecomeIdle(int idleMillis) {
+    simulation.await(enableStream(Duration.ofHours(1)));
+    ScenarioReader reader = new ScenarioReader(scenario, StartPosition.LATEST).catchUp();
+    simulation.runFor(Duration.ofSeconds(3));
+    for (Node coordinator : scenario.cluster.getCoordinators()) {
+      for (Node server : scenario.cluster.getServers()) {
+        scenario.network.block(coordinator.getMachine(), server.getMachine());
+      }
+    }
+    simulation.runFor(Duration.ofMillis(900));
+    Runnable rollback = scenario.cluster.prepareRollback();
+    scenario.save(createPut("lost"));
+    scenario.network.heal();
+    simulation.runFor(Duration.ofMillis(idleMillis));
+    assertThat(reader.catchUp().listValues()).containsExactly("lost");
+    rollback.run();
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(reader.awaitFailure()).hasMessageContaining("rolled back");
+  }
+
   @Test
   void cursorFromTheLastTickSurvivesAPowerLossAndASplit() {
     simulation.await(enableStream(Duration.ofHours(1)));
