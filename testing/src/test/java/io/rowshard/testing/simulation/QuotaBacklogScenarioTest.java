@@ -7,6 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.rowshard.client.ErrorCode;
 import io.rowshard.client.Put;
 import io.rowshard.client.Quota;
 import io.rowshard.client.WriteResult;
@@ -191,6 +192,23 @@ final class QuotaBacklogScenarioTest {
     startProducer(client, 6000, row -> 10);
 
     assertProducersFailNoWrite();
+  }
+
+  @Test
+  void failedLookupBlocksNoFurtherWriteUntilItsTimeout() {
+    ClientCore client = scenario.addClient("producer", DELIVERY_TIMEOUT);
+    Put put = new Put("missing", UPPER_KEY).add("v", new byte[20_000]);
+    for (int index = 0; index < 10; index++) {
+      CompletableFuture<WriteResult> write = client.write(put);
+      assertThat(client.whenWritable("missing").isDone()).isEqualTo(index > 0);
+      assertThat(scenario.awaitFailure(write).getCode()).isEqualTo(ErrorCode.TABLE_NOT_FOUND);
+      simulation.runFor(ofMillis(100));
+    }
+
+    simulation.runFor(DELIVERY_TIMEOUT);
+    writes.add(client.write(put));
+
+    assertThat(client.whenWritable("missing")).isNotDone();
   }
 
   private void setQuota(int rowsPerSecond) {

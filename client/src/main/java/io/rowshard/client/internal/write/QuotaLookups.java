@@ -22,6 +22,7 @@ public final class QuotaLookups {
     final CompletableFuture<Void> end = new CompletableFuture<>();
     final long deadlineNanos;
     long sizeBytes;
+    boolean hasFailed;
 
     Lookup(long deadlineNanos) {
       this.deadlineNanos = deadlineNanos;
@@ -70,6 +71,17 @@ public final class QuotaLookups {
   }
 
   /**
+   * Records that {@code table} is missing or denied. Each further write then starts a fetch, which
+   * must not delay its thread's writes to other tables.
+   */
+  synchronized void recordFailure(String table) {
+    Lookup lookup = lookupsByTable.get(table);
+    if (lookup != null) {
+      lookup.hasFailed = true;
+    }
+  }
+
+  /**
    * Unblocks the writers whose lookup has ended or timed out. Call this on the loop, after the
    * quotas of the map are in force. Returns when to call again at the latest.
    */
@@ -84,13 +96,17 @@ public final class QuotaLookups {
       for (var entries = lookupsByTable.entrySet().iterator(); entries.hasNext(); ) {
         Map.Entry<String, Lookup> entry = entries.next();
         Lookup lookup = entry.getValue();
-        if (!isFetching.test(entry.getKey())) {
+        boolean isOverdue = nowNanos >= lookup.deadlineNanos;
+        boolean keepsFailure =
+            lookup.hasFailed && !isOverdue && !newRoutedTables.contains(entry.getKey());
+        boolean isRemoved = !keepsFailure && !isFetching.test(entry.getKey());
+        if (isRemoved) {
           entries.remove();
-          ends.add(lookup.end);
-        } else if (nowNanos >= lookup.deadlineNanos) {
-          ends.add(lookup.end);
-        } else {
+        } else if (!isOverdue) {
           dueNanos = Math.min(dueNanos, lookup.deadlineNanos);
+        }
+        if (isRemoved || isOverdue || lookup.hasFailed) {
+          ends.add(lookup.end);
         }
       }
       hasLookups = !lookupsByTable.isEmpty();

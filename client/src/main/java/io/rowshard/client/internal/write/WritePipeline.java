@@ -85,7 +85,8 @@ public final class WritePipeline {
     stalls = new StallPolicy(context, buffer, tracker);
     sender =
         new WriteSender(context, cluster, monitor, tracker, stalls, session, this::requestStep);
-    router = new WriteRouter(context, cluster, tracker, stalls, sender, this::requestStep);
+    QuotaLookups lookups = buffer.getTableBacklogs().getLookups();
+    router = new WriteRouter(context, cluster, tracker, stalls, sender, lookups, this::requestStep);
     timer = new StepTimer(context.loop(), this::requestStep);
   }
 

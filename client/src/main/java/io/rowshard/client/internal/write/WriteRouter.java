@@ -72,6 +72,7 @@ final class WriteRouter {
   private final PendingWriteTracker tracker;
   private final StallPolicy stalls;
   private final WriteSender sender;
+  private final QuotaLookups quotaLookups;
   private final Runnable stepRequester;
   private final Long2ObjectMap<RangeQueue> queuesByRangeId = new Long2ObjectOpenHashMap<>();
 
@@ -90,12 +91,14 @@ final class WriteRouter {
       PendingWriteTracker tracker,
       StallPolicy stalls,
       WriteSender sender,
+      QuotaLookups quotaLookups,
       Runnable stepRequester) {
     this.context = context;
     this.cluster = cluster;
     this.tracker = tracker;
     this.stalls = stalls;
     this.sender = sender;
+    this.quotaLookups = quotaLookups;
     this.stepRequester = stepRequester;
     locator = cluster.locator();
     cache = cluster.cache();
@@ -317,6 +320,9 @@ final class WriteRouter {
       return;
     }
     lookupsByTable.remove(table);
+    if (code != null) {
+      quotaLookups.recordFailure(table);
+    }
     TableRoutes routes = locator.getRoutes(table);
     for (RangeQueue restored : lookup.restoredQueues.values()) {
       moveUnknownWrites(restored, routes);
