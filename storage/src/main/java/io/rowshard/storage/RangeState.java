@@ -172,10 +172,10 @@ final class RangeState {
         .reduce(newestFlushedMillis, Math::max);
   }
 
-  /** Bounds the event times of all keys, except unflushed ones that are near their write times. */
+  /** Bounds the event times of all idempotency keys. */
   long findMaxEventTimeMillis() {
     return Math.max(
-        getMemtables().stream().mapToLong(Memtable::getFutureEventTimeMillis).max().orElse(0),
+        getMemtables().stream().mapToLong(Memtable::getMaxEventTimeMillis).max().orElse(0),
         runs.stream().mapToLong(run -> run.getSummary().getMaxEventTimeMillis()).max().orElse(0));
   }
 

@@ -67,6 +67,24 @@ class StandbyPageTest {
     return new StoreFixture(1, StoreFixture.createSmallConfig(1 << 10).build());
   }
 
+  /** The standby's own clocks bound no event time, because the primary's may be ahead. */
+  @ParameterizedTest
+  @ValueSource(longs = {-60_000, 0, 1_000, 60_000})
+  void statePageBoundsTheEventTimeOfAnUnflushedKey(long leadMillis) {
+    long eventTimeMillis = primary.process.getWallClockMillis() + leadMillis;
+    primary.apply(
+        TestMutation.increment("row", "cents", 7).withIdempotencyKey("key", eventTimeMillis));
+
+    var page =
+        requireNonNull(primary.store.getChanges())
+            .readState(
+                ChangeSpan.getDefaultInstance(),
+                SourceProgress.CopyPoint.getDefaultInstance(),
+                /* byteLimit= */ 1);
+
+    assertThat(primary.simulation.await(page).getMaxEventTimeMillis()).isEqualTo(eventTimeMillis);
+  }
+
   @Property(tries = 60, seed = "1", shrinking = ShrinkingMode.OFF)
   void standbyEqualsThePrimaryAfterCopiesRestartsAndReplays(@ForAll long seed) throws IOException {
     Random random = new Random(seed);

@@ -132,6 +132,16 @@ public final class VersionCursor {
     return timestampMillis;
   }
 
+  /**
+   * Returns the event time in the cell of an idempotency key, or else its timestamp, which bounds
+   * that.
+   */
+  public long getMaxEventTimeMillis(boolean hasPlainFingerprint) {
+    return hasPlainFingerprint && name.getLength() == 2 * Long.BYTES
+        ? Bytes.getLong(name.getArray(), name.getOffset() + Long.BYTES)
+        : timestampMillis;
+  }
+
   /** Returns the value to compare with a cutoff. */
   public long getExpiryTimestampMillis() {
     return expiryTimestampMillis;

@@ -42,6 +42,7 @@ public final class Memtable {
     private final ByteBuilder copies = new ByteBuilder();
     private final ByteBuilder windows = new ByteBuilder();
     private final Slice view = new Slice();
+    private final VersionCursor keyCell = new VersionCursor();
     private final List<Slice> slicePool = new ArrayList<>();
     private final List<Slice> versions = new ArrayList<>();
     private final VersionMerger merger = new VersionMerger();
@@ -92,6 +93,7 @@ public final class Memtable {
   private long changeFloorPosition;
   private boolean hasHashedKeys;
   private long futureEventTimeMillis;
+  private long maxEventTimeMillis;
   private int referenceCount = 1;
   private long memoryBytes;
   private long heapBytes;
@@ -224,9 +226,9 @@ public final class Memtable {
       shortenChain(id, workspace);
     }
     newestTimestampMillis = Math.max(newestTimestampMillis, Version.getTimestampMillis(version));
-    if (Version.hasFlag(version, Version.HAS_CELL_FLAGS)
-        && EntryKey.Namespace.of(key) != EntryKey.Namespace.ROW) {
-      recordEventTime(version);
+    if (EntryKey.Namespace.of(key) != EntryKey.Namespace.ROW) {
+      recordEventTime(key, version, workspace.keyCell.wrap(version));
+      workspace.keyCell.clear();
     }
     setMemoryBytes(
         arena.getCapacity()
@@ -237,11 +239,16 @@ public final class Memtable {
     return id;
   }
 
-  private void recordEventTime(Slice keyVersion) {
-    VersionCursor cell = new VersionCursor().wrap(keyVersion);
-    if (cell.next()
-        && cell.getTimestampMillis() - Version.getTimestampMillis(keyVersion)
-            > LossBounds.MAX_UNRECORDED_LEAD_MILLIS) {
+  private void recordEventTime(Slice key, Slice keyVersion, VersionCursor cell) {
+    if (!cell.next()) {
+      return;
+    }
+    boolean hasPlainFingerprint =
+        Version.hasFlag(keyVersion, Version.HAS_FINGERPRINT) && !EntryKey.isHashed(key);
+    maxEventTimeMillis =
+        Math.max(maxEventTimeMillis, cell.getMaxEventTimeMillis(hasPlainFingerprint));
+    if (cell.getTimestampMillis() - Version.getTimestampMillis(keyVersion)
+        > LossBounds.MAX_UNRECORDED_LEAD_MILLIS) {
       futureEventTimeMillis = Math.max(futureEventTimeMillis, cell.getTimestampMillis());
     }
   }
@@ -249,6 +256,11 @@ public final class Memtable {
   /** Returns the highest event time that was far ahead of its write time, or 0. */
   public long getFutureEventTimeMillis() {
     return futureEventTimeMillis;
+  }
+
+  /** Returns an upper bound on the event times of the idempotency keys, or 0 if there is none. */
+  public long getMaxEventTimeMillis() {
+    return maxEventTimeMillis;
   }
 
   private void setHead(int id, Slice version, long previousAddress, Workspace workspace) {

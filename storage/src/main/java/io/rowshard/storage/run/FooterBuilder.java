@@ -5,7 +5,6 @@ import io.rowshard.protocol.proto.NamespaceStatistics;
 import io.rowshard.protocol.proto.RunFooter;
 import io.rowshard.protocol.proto.RunSample;
 import io.rowshard.protocol.proto.SampledRow;
-import io.rowshard.storage.entry.Bytes;
 import io.rowshard.storage.entry.EntryCursor;
 import io.rowshard.storage.entry.EntryKey;
 import io.rowshard.storage.entry.EntryKey.Namespace;
@@ -108,7 +107,8 @@ final class FooterBuilder {
         int cellBytes = cell.getValue().getEndOffset() - cellOffset;
         garbage.addCell(entryKeyHash, cell, Math.round(sizeFactor * cellBytes));
       } else {
-        maxEventTimeMillis = Math.max(maxEventTimeMillis, readEventTimeMillis());
+        maxEventTimeMillis =
+            Math.max(maxEventTimeMillis, cell.getMaxEventTimeMillis(hasPlainFingerprint));
       }
       if (sampledRow != null) {
         if (sampledRow.getCellCount() == 0) {
@@ -122,16 +122,6 @@ final class FooterBuilder {
       }
     }
     cell.clear();
-  }
-
-  /**
-   * If the cell of an idempotency key does not reveal its event time, its timestamp bounds that.
-   */
-  private long readEventTimeMillis() {
-    Slice name = cell.getName();
-    return hasPlainFingerprint && name.getLength() == 2 * Long.BYTES
-        ? Bytes.getLong(name.getArray(), name.getOffset() + Long.BYTES)
-        : cell.getTimestampMillis();
   }
 
   void endEntry() {
