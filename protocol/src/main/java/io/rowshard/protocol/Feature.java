@@ -51,6 +51,10 @@ public enum Feature {
   LOSS_TIMES(ClusterVersion.V3),
   /** A table's entry has the time of its creation. */
   TABLE_CREATION_TIMES(ClusterVersion.V3),
+  /**
+   * A server that is declared as stopped is also reported if an empty directory precedes its own.
+   */
+  REPLACED_DIRECTORIES(ClusterVersion.V3),
   /** A standby stops applying changes before its replication is deleted. */
   STANDBY_DELETION(ClusterVersion.V3),
   /** A standby stores how its primary's expiry time and cutoffs differ from its own. */

@@ -117,7 +117,7 @@ public final class ReplicaService {
   }
 
   public void recordHeartbeat(Server server, ReplicaReport report) {
-    stoppedServers.recordContact(server, /* hasDirectory= */ true);
+    stoppedServers.recordContact(server);
     auditor.recordDamageVersion(server, report.getDamageVersion());
     blockedRecoveries.recordReports(server, report.getBlockedRecoveriesList());
   }

@@ -2,9 +2,11 @@ package io.rowshard.coordinator.replica;
 
 import io.rowshard.coordinator.metadata.Metadata;
 import io.rowshard.coordinator.metadata.Server;
+import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.cluster.FileIds;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PendingRepairs;
+import io.rowshard.protocol.proto.RegistrationRecord;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,16 +41,48 @@ public final class StoppedServers {
   }
 
   /**
-   * Takes a call from {@code server}. A process that has restarted cannot tell when its predecessor
-   * stopped, so only one that lacks the server's data directory ends the assertion.
+   * Takes the registration of a process that lacks the data directory of {@code server}. That ends
+   * the assertion, unless the directory returns later.
    */
-  public void recordContact(Server server, boolean hasDirectory) {
+  public void recordEmptyDirectory(Server server, long committedVersion) {
     int lossId = server.registration.getStoppedLossId();
     if (lossId == 0 || server.registration.getRetainsFiles()) {
       return;
     }
-    if (!hasDirectory) {
-      metadata.putRegistration(server, server.registration.toBuilder().clearStoppedLossId());
+    RegistrationRecord.Builder registration = server.registration.toBuilder().clearStoppedLossId();
+    if (metadata.getClusterVersion().isEnabled(Feature.REPLACED_DIRECTORIES)) {
+      int earlierId = registration.getReplacedLossId();
+      registration
+          .setReplacedLossId(earlierId != 0 ? earlierId : lossId)
+          .setReplacementVersion(committedVersion);
+    }
+    metadata.putRegistration(server, registration);
+  }
+
+  /**
+   * Takes the registration of a new process on a data directory of {@code server}. A replacement
+   * stores a later version than {@code replacement_version} before it gets the server's mark.
+   */
+  public void recordOwnDirectory(Server server, long directoryVersion) {
+    if (directoryVersion < server.registration.getReplacementVersion()) {
+      metadata.putRegistration(
+          server,
+          server.registration.toBuilder()
+              .setStoppedLossId(server.registration.getReplacedLossId())
+              .clearRetainsFiles()
+              .clearReplacedLossId()
+              .clearReplacementVersion());
+    }
+    recordContact(server);
+  }
+
+  /**
+   * Takes a call from {@code server} that shows its data directory. A process that has restarted
+   * cannot tell when its predecessor stopped, so it counts too.
+   */
+  public void recordContact(Server server) {
+    int lossId = server.registration.getStoppedLossId();
+    if (lossId == 0 || server.registration.getRetainsFiles()) {
       return;
     }
     LOG.error(

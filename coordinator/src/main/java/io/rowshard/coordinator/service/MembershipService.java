@@ -13,6 +13,7 @@ import io.rowshard.coordinator.metadata.Table;
 import io.rowshard.coordinator.placement.Assigner;
 import io.rowshard.coordinator.placement.OpenFailurePolicy;
 import io.rowshard.coordinator.replica.ReplicaService;
+import io.rowshard.coordinator.replica.StoppedServers;
 import io.rowshard.protocol.Feature;
 import io.rowshard.protocol.proto.HeartbeatRequest;
 import io.rowshard.protocol.proto.HeartbeatResponse;
@@ -153,11 +154,14 @@ public final class MembershipService {
     boolean wasLive = previous != null && previous.info.getLive();
     if (previous != null) {
       previous.isWarm = previous.info.getIncarnation() == request.getServer().getIncarnation();
-      replicas
-          .getStoppedServers()
-          .recordContact(
-              previous,
-              previous.isWarm || request.getDirectoryOwnerIdsList().contains(previous.id));
+      StoppedServers stoppedServers = replicas.getStoppedServers();
+      if (previous.isWarm) {
+        stoppedServers.recordContact(previous);
+      } else if (request.getDirectoryOwnerIdsList().contains(previous.id)) {
+        stoppedServers.recordOwnDirectory(previous, request.getHighestMetadataVersion());
+      } else {
+        stoppedServers.recordEmptyDirectory(previous, committer.getCommittedVersion());
+      }
     }
     boolean storesIpAddress = metadata.getClusterVersion().isEnabled(Feature.SERVER_IP_ADDRESSES);
     Server server =

@@ -16,6 +16,7 @@ import io.rowshard.protocol.Methods;
 import io.rowshard.protocol.proto.LossReport;
 import io.rowshard.protocol.proto.PendingRepairs;
 import io.rowshard.segment.peer.SegmentMethods;
+import io.rowshard.simulator.SimulatedDisk;
 import io.rowshard.simulator.SimulatedMachine;
 import io.rowshard.simulator.SimulatedNetwork.Verdict;
 import io.rowshard.simulator.Simulation;
@@ -29,7 +30,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An owner that no coordinator reaches. Durations are virtual. */
 @ForEachSeed
@@ -327,9 +328,15 @@ class LogLeaseScenarioTest {
     assertThat(simulation.await(admin.listLosses())).isEmpty();
   }
 
+  enum Return {
+    SAME_PROCESS,
+    NEW_PROCESS,
+    AFTER_EMPTY_DIRECTORY
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void majorityThatWasNotStoppedKeepsItsFilesAndExtendsTheReports(boolean restartsBeforeReturn) {
+  @EnumSource
+  void majorityThatWasNotStoppedKeepsItsFilesAndExtendsTheReports(Return kind) {
     List<Node> servers = List.copyOf(scenario.cluster.getServers());
     AsyncAdmin admin = replaceAllServers();
     acceptLossOf(admin, servers);
@@ -337,8 +344,11 @@ class LogLeaseScenarioTest {
     long writeMillis = scenario.observerProcess.getWallClockMillis();
     scenario.save(Scenario.createPut("<late>"));
     LongSupplier replicaCount = watchReplicas(servers, "<late>");
-    if (restartsBeforeReturn) {
+    if (kind != Return.SAME_PROCESS) {
       servers.forEach(Node::kill);
+      if (kind == Return.AFTER_EMPTY_DIRECTORY) {
+        runOnEmptyDirectories(servers);
+      }
       servers.forEach(Node::start);
     }
 
@@ -392,11 +402,31 @@ class LogLeaseScenarioTest {
     scenario.network.heal();
     servers.forEach(Node::start);
     simulation.runFor(GARBAGE_WAIT);
+    servers.forEach(Node::kill);
+    servers.forEach(Node::start);
+    simulation.runFor(GARBAGE_WAIT);
 
     assertThat(simulation.await(admin.listPendingRepairs()).getServersList()).isEmpty();
     assertThat(simulation.await(admin.listLosses()))
         .hasSize(2)
         .allMatch(report -> report.getReturnedServersCount() == 0);
+  }
+
+  /** Lets stopped {@code servers} join on empty directories, and then restores their own. */
+  private void runOnEmptyDirectories(List<Node> servers) {
+    List<SimulatedDisk> disks =
+        servers.stream().map(server -> server.getMachine().getDisk()).toList();
+    List<SimulatedDisk.Snapshot> snapshots =
+        disks.stream().map(SimulatedDisk::createSnapshot).toList();
+    disks.forEach(SimulatedDisk::erase);
+    scenario.network.heal();
+    servers.forEach(Node::start);
+    simulation.runUntil(() -> servers.stream().allMatch(scenario.cluster::isReady));
+    simulation.runFor(Duration.ofSeconds(2));
+    servers.forEach(Node::kill);
+    for (int index = 0; index < disks.size(); index++) {
+      disks.get(index).restore(snapshots.get(index));
+    }
   }
 
   private void acceptLossOf(AsyncAdmin admin, List<Node> servers) {
