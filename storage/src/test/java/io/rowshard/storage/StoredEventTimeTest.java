@@ -3,6 +3,7 @@ package io.rowshard.storage;
 import static io.rowshard.storage.TestMutation.deleteRow;
 import static io.rowshard.storage.TestMutation.increment;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.rowshard.protocol.ClusterVersion;
 import io.rowshard.protocol.client.MutationView;
@@ -10,9 +11,12 @@ import io.rowshard.protocol.client.WriteOutcome;
 import io.rowshard.storage.RangeStore.PurgeState;
 import io.rowshard.storage.RangeStore.Result;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An idempotency key conflicts if both of its uses have an event time, and those differ. */
 class StoredEventTimeTest {
@@ -42,6 +46,46 @@ class StoredEventTimeTest {
     fixture.simulation.await(RunFormatTest.open(fixture, lines.get(0), lines.get(1)));
 
     assertEventTimesAreCompared();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Releases up to 0.3.0 store no event time at cluster version 1",
+      withExceptions = MultipleFailuresError.class)
+  void comparesTheEventTimeOfAKeyThatAnEarlierReleaseStored() {
+    List<byte[]> lines = RunFormatTest.readResource("run-version-1-event-time.hex");
+    fixture.simulation.await(RunFormatTest.open(fixture, lines.get(0), lines.get(1)));
+
+    assertOtherEventTimeConflictsSoftly(createUse("timed", EVENT_MILLIS));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "At cluster version 1, a large entry has no cell with the event time",
+      withExceptions = MultipleFailuresError.class)
+  void comparesTheEventTimeOfALargeResultAtVersion1() {
+    fixture.clusterVersion = ClusterVersion.V1;
+    TestMutation use = createUse("timed", EVENT_MILLIS);
+    int largeEntryBytes = StoreFixture.createSmallConfig(1 << 20).build().getLargeEntryBytes();
+    for (int index = 0; index < largeEntryBytes / Long.BYTES; index++) {
+      use.cells().put("counter-" + index, TestMutation.encodeLong(1));
+    }
+    assertThat(((Result.Applied) fixture.apply(use)).isDuplicate()).isFalse();
+
+    assertOtherEventTimeConflictsSoftly(use);
+  }
+
+  /** The only permitted other result is a duplicate. */
+  private void assertOtherEventTimeConflictsSoftly(TestMutation use) {
+    assertIsDuplicate(use);
+    TestMutation reuse = use.withIdempotencyKey(use.idempotencyKey(), EVENT_MILLIS + 1);
+    Result result = fixture.apply(reuse);
+    if (result instanceof Result.Applied applied) {
+      assertThat(applied.isDuplicate()).isTrue();
+    } else {
+      assertConflicts(reuse, "another event time");
+    }
+    assertSoftly(softly -> softly.assertThat(result).isInstanceOf(Result.Rejected.class));
   }
 
   private void useKeys() {

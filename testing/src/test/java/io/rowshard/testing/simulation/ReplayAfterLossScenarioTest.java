@@ -5,6 +5,7 @@ import static io.rowshard.testing.simulation.Scenario.TABLE;
 import static io.rowshard.testing.simulation.Scenario.toBytes;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.primitives.Bytes;
 import io.rowshard.client.Delete;
@@ -31,6 +32,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * After each loss, promotion, restore and finalization, a replay of all input counts no event
@@ -143,6 +146,27 @@ final class ReplayAfterLossScenarioTest {
     runFor(Duration.ofSeconds(5));
 
     await(client.write(new Event("new", getTimeMillis(), 0, 0).createIncrement(TABLE)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A key without an event time counts with its write time, which is still ahead",
+      withExceptions = MultipleFailuresError.class)
+  void lossOfAKeyWithoutAnEventTimeAfterFastClocksRefusesNoCurrentEvent() {
+    startSites(ClusterVersion.LATEST);
+    ClientCore client = writeUnderFastClocks(Duration.ofMinutes(2));
+    await(client.write(new Event("lost", 0, 0, 0).createIncrement(TABLE)));
+    sites.loseNewestRun(primary.cluster, client.getAdmin(), KEY);
+    runFor(Duration.ofSeconds(5));
+
+    CompletableFuture<WriteResult> write =
+        client.write(new Event("new", getTimeMillis(), 0, 0).createIncrement(TABLE));
+    sites.simulation.runUntil(write::isDone);
+
+    if (write.isCompletedExceptionally()) {
+      assertThat(primary.awaitFailure(write).getCode()).isEqualTo(ErrorCode.KEY_EXPIRED);
+    }
+    assertSoftly(softly -> softly.assertThat(write).isCompleted());
   }
 
   @ParameterizedTest
