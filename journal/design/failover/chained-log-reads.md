@@ -48,3 +48,15 @@ The second rack's servers had replayed their ranges after 3 to 6 s, and the firs
 
 A returning server is last because each of its ranges has two earlier logs, and so flushes before it opens. Its replay memory stays reserved until then, so a full log takes two reads.
 Opening such a range before its flush needs a manifest with several unflushed replays.
+
+## What failed: pacing a rack's reads
+
+In the second after a rack is cut off, its ten logs are read at once, the survivors have no idle CPU, and they save a quarter of the rows. We guessed that puts would stall less if the reads took longer.
+Commit `14a963c0` first reads the ranges of tables that take increments or appends. Holders with late appends then scan for the others one segment at a time, and pause for as long as each scan took.
+
+| One run each on the same 30 machines: the median generator's longest stall, s | Without | With |
+|---|---|---|
+| The rack's puts | 2.79 | 2.75 |
+| Other ranges' puts | 1.82 | 1.87 |
+
+The second run's hosts withheld more CPU: 44% from the worst server, against 11%. It showed no gain, so the next commit removed it.
