@@ -59,4 +59,5 @@ Commit `14a963c0` first reads the ranges of tables that take increments or appen
 | The rack's puts | 2.79 | 2.75 |
 | Other ranges' puts | 1.82 | 1.87 |
 
+The pacing took effect: the median owner's read rose from 0.96 to 1.7 s. But the first second still saved a quarter of the rows, so the reads are not its main cause.
 The second run's hosts withheld more CPU: 44% from the worst server, against 11%. It showed no gain, so the next commit removed it.

@@ -46,4 +46,14 @@ One of four servers was drained under load, with a full log and a link of 40 MB/
 | The p99 of its writes | 59, 66, 139 | 57, 59, 74 |
 | The whole drain | 4,000 to 4,200 | 4,000 to 4,200 |
 
-Whether this prevents those evictions is not measured, because the health policy changed at the same time. Many large memtables on a fast machine now drain on one core; that was not measured either.
+Whether this prevents those evictions is not measured, because the health policy changed at the same time.
+
+**The cost is slower moves where each flush waits and does not compute.** In the simulator, 32 ranges with eleven memtables of 1.9 MB moved in these times, on two seeds:
+
+| The owner's fault, s | Without turns | With turns |
+|---|---|---|
+| Its disk takes 200 ms | 2.7, 2.9 | 4.9, 5.4 |
+| It loses 5% of its packets | 1.3, 1.9 | 2.0, 2.6 |
+| It lacks 60% of its CPU | 1.6, 1.7 | 1.5, 1.7 |
+
+Writes were no slower meanwhile. Many large memtables on a fast machine now drain on one core, which was not measured.
