@@ -6,3 +6,4 @@
 - **Fix:** when the map shows that a server is evicted, a client sends one probe on its open connection, whose timeout closes it. Closing at once would cost an evicted server that still runs a handshake for each client.
 - **Cost:** one request from each connected client to an evicted server.
 - **Test:** `StaleConnectionScenarioTest`, whose slowest write took 3.0 s on each of three seeds.
+- **Not confirmed:** the cause on the 30 machines is inferred from the stalls' length. Five servers on one machine, with two cut off by a packet filter, showed no such stall even without the fix.
