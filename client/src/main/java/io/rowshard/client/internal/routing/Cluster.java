@@ -86,6 +86,7 @@ public record Cluster(
   public KeyHistory computeKeyHistory(String table) {
     TableInfo info = requireNonNullElse(cache.getTable(table), TableInfo.getDefaultInstance());
     return new KeyHistory(
+        info.getTableId(),
         TableExpiry.getKeyRetentionMillis(info),
         Math.min(
             clock.computeAgeMillis(info.getKeysExpiredBeforeMillis()) / 4 * 3,

@@ -136,9 +136,11 @@ final class PendingWriteTracker {
   /** Ends the attempts of a copy before its table can have lost the key of {@code unknown}. */
   void limitCopy(PendingWrite copy, UnknownWrite unknown, KeyHistory history) {
     long nowNanos = context.getNowNanos();
+    long ageMillis = NANOSECONDS.toMillis(nowNanos - unknown.enqueueNanos);
     long remainingNanos =
-        MILLISECONDS.toNanos(
-            history.computeRemainingMillis(NANOSECONDS.toMillis(nowNanos - unknown.enqueueNanos)));
+        history.tableId() == unknown.tableId
+            ? MILLISECONDS.toNanos(history.computeRemainingMillis(ageMillis))
+            : 0;
     if (remainingNanos < copy.getExpiryNanos(context.deliveryTimeoutNanos()) - nowNanos) {
       writesByCallerExpiry.remove(copy);
       copy.callerExpiryNanos = nowNanos + remainingNanos;

@@ -19,6 +19,7 @@ public final class UnknownWrite {
   public final PendingWriteTracker tracker;
 
   final MutationType type;
+  final int tableId;
   final byte[] key;
   final long sequence;
   final long enqueueNanos;
@@ -47,6 +48,7 @@ public final class UnknownWrite {
   UnknownWrite(PendingWriteTracker tracker, PendingWrite write, long expiryNanos) {
     this.tracker = tracker;
     this.type = write.type;
+    this.tableId = write.tableId;
     this.key = write.copyKey();
     this.sequence = write.sequence;
     this.enqueueNanos = write.enqueueNanos;

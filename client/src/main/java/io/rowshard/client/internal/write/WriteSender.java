@@ -40,6 +40,7 @@ final class WriteSender {
   private final EventLoop loop;
   private final Cluster cluster;
   private final HealthMonitor monitor;
+  private final PendingWriteTracker tracker;
   private final StallPolicy stalls;
   private final OutcomeProcessor outcomes;
   private final Runnable stepRequester;
@@ -67,6 +68,7 @@ final class WriteSender {
     this.context = context;
     this.cluster = cluster;
     this.monitor = monitor;
+    this.tracker = tracker;
     this.stalls = stalls;
     this.stepRequester = stepRequester;
     loop = context.loop();
@@ -119,6 +121,10 @@ final class WriteSender {
   /** Sends what is due on each server whose state changed, and sets its timer. */
   void sendDueRequests(long nowNanos) {
     claims.startRenewals();
+    PendingWrite first = tracker.findFirstExpiringWrite();
+    if (first != null && first.getExpiryNanos(context.deliveryTimeoutNanos()) <= nowNanos) {
+      return; // The next step fails it. Within its deadline's margin, a server would apply it.
+    }
     for (ServerQueue server; (server = changedServers.poll()) != null; ) {
       server.isChanged = false;
       server.timer.runBy(server.getWakeUpNanos(nowNanos));
