@@ -244,20 +244,22 @@ class OutageTest {
 
   @Test
   void overloadedRowReplacesTheWaitingCreditRequestOfYoungerRows() {
-    test.await(client.write(new Put("wide", encode("001")).add("c", new byte[1])));
+    ClientCore writer = test.connect(test.configure().linger(Duration.ZERO));
     FakeServer owner = test.getServer(1);
     owner.windowBytes = 1_000;
-    test.await(client.write(new Put("wide", encode("001")).add("c", new byte[1])));
+    test.await(writer.write(new Put("wide", encode("001")).add("c", new byte[1])));
     owner.replyDelay = ofSeconds(2);
     owner.admission = batch -> WriteOutcome.OVERLOADED;
+    owner.maxCreditBytes = 0;
     byte[] oldKey = encode("%03d".formatted(1 + SERVER_COUNT));
-    var unusedOldWrite = client.write(new Put("wide", oldKey).add("c", new byte[1]));
-    var unusedFlush = client.flush();
+    var unusedOldWrite = writer.write(new Put("wide", oldKey).add("c", new byte[1]));
     test.simulation.runFor(ofSeconds(1));
-    var unusedYoungWrite = writeWithoutCredit();
-    unusedFlush = client.flush();
+    var unusedYoungWrite = writer.write(new Put("wide", encode("001")).add("c", new byte[5_000]));
+    test.simulation.runFor(ofMillis(900));
+    assertThat(owner.lastCreditRequest.getAgeMillisList()).hasSize(1);
+    assertThat(owner.lastCreditRequest.getWaitMillis()).as("wait_millis").isGreaterThan(2_000);
 
-    test.simulation.runFor(ofMillis(1_500));
+    test.simulation.runFor(ofMillis(600));
 
     assertThat(owner.lastCreditRequest.getAgeMillisList()).hasSize(2);
     assertThat(owner.lastCreditRequest.getAgeMillis(0)).isGreaterThanOrEqualTo(2_000);
