@@ -51,12 +51,13 @@ final class EventTimeMergeScenarioTest {
     scenario.simulation.await(scenario.getAdmin().flushTable(TABLE));
 
     for (byte[] rowKey : ROW_KEYS) {
-      assertIsDuplicate(createEvent(rowKey, "before", eventMillis + 1));
-      assertIsDuplicate(createEvent(rowKey, "after", eventMillis));
-      assertIsDuplicate(createEvent(rowKey, "after", eventMillis).idempotencyKey(toBytes("after")));
-      Increment otherEvent = createEvent(rowKey, "after", eventMillis + 1);
-      assertThat(scenario.awaitFailure(scenario.client.write(otherEvent)).getCode())
-          .isEqualTo(ErrorCode.KEY_CONFLICT);
+      for (String key : List.of("before", "after")) {
+        assertIsDuplicate(createEvent(rowKey, key, eventMillis));
+        assertIsDuplicate(createEvent(rowKey, key, eventMillis).idempotencyKey(toBytes(key)));
+        Increment otherEvent = createEvent(rowKey, key, eventMillis + 1);
+        assertThat(scenario.awaitFailure(scenario.client.write(otherEvent)).getCode())
+            .isEqualTo(ErrorCode.KEY_CONFLICT);
+      }
     }
     assertThat(scenario.readRow().getLong("count")).isEqualTo(2);
   }

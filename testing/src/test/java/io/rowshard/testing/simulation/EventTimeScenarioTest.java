@@ -11,7 +11,7 @@ import io.rowshard.client.WriteStatus;
 import io.rowshard.protocol.ClusterVersion;
 import org.junit.jupiter.api.Test;
 
-/** Idempotency keys store their event times from the finalization of an upgrade on. */
+/** Idempotency keys store their event times before and after the finalization of an upgrade. */
 @ForEachSeed
 final class EventTimeScenarioTest {
   private final Scenario scenario;
@@ -23,21 +23,25 @@ final class EventTimeScenarioTest {
   }
 
   @Test
-  void onlyAKeyFromAfterFinalizationConflictsWithAnotherEventTime() {
+  void keysOfBothClusterVersionsConflictWithAnotherEventTime() {
     scenario.save(createEvent("before", eventMillis));
-    assertThat(scenario.save(createEvent("before", eventMillis + 1)).isDuplicate()).isTrue();
+    assertConflictsWithAnotherEventTime("before");
     scenario.finalizeUpgrade();
     scenario.save(createEvent("after", eventMillis));
     scenario.crashOwner();
 
+    assertConflictsWithAnotherEventTime("after");
+    assertConflictsWithAnotherEventTime("before");
+    assertThat(scenario.readRow().getLong("count")).isEqualTo(14);
+  }
+
+  private void assertConflictsWithAnotherEventTime(String key) {
     WriteException failure =
-        scenario.awaitFailure(scenario.client.write(createEvent("after", eventMillis + 1)));
+        scenario.awaitFailure(scenario.client.write(createEvent(key, eventMillis + 1)));
 
     assertThat(failure.getCode()).isEqualTo(ErrorCode.KEY_CONFLICT);
     assertThat(failure.getStatus()).isEqualTo(WriteStatus.NOT_APPLIED);
-    assertThat(scenario.save(createEvent("after", eventMillis)).isDuplicate()).isTrue();
-    assertThat(scenario.save(createEvent("before", eventMillis + 1)).isDuplicate()).isTrue();
-    assertThat(scenario.readRow().getLong("count")).isEqualTo(14);
+    assertThat(scenario.save(createEvent(key, eventMillis)).isDuplicate()).isTrue();
   }
 
   private static Mutation createEvent(String key, long millis) {
