@@ -33,7 +33,6 @@ final class SegmentCatalog {
   private long requiredFlushLsn;
   private long registeredCommittedLsn;
   private long firstRetainedFileId;
-  private long lastSealNanos;
 
   SegmentCatalog(
       SegmentContext context,
@@ -74,7 +73,6 @@ final class SegmentCatalog {
     Entry entry = requireNonNull(entries.get(fileId));
     entry.info =
         entry.info.toBuilder().setSealed(true).setFirstLsn(firstLsn).setLastLsn(lastLsn).build();
-    lastSealNanos = context.getNowNanos();
     updateRequiredFlushLsn();
     registerLater();
   }
@@ -136,7 +134,7 @@ final class SegmentCatalog {
         entry.degradedSinceNanos = 0;
       } else if (entry.degradedSinceNanos == 0) {
         entry.degradedSinceNanos = nowNanos;
-      } else if (nowNanos >= computeReleaseDeadlineNanos(entry)) {
+      } else if (nowNanos - entry.degradedSinceNanos >= context.config().reprotectDelayNanos()) {
         requiredLsn = Math.max(requiredLsn, entry.info.getLastLsn());
       }
     }
@@ -144,19 +142,6 @@ final class SegmentCatalog {
         sealedCount > context.config().maxSealedCount()
             ? Math.max(requiredLsn, getSealedLastLsn(sealedCount / 2))
             : requiredLsn;
-  }
-
-  /**
-   * A segment that only lacks a rack waits longer while the log keeps sealing others. Such a log's
-   * growth flushes every range anyway, and its server may have no capacity for further flushes.
-   */
-  private long computeReleaseDeadlineNanos(Entry entry) {
-    long delayNanos = context.config().reprotectDelayNanos();
-    long earliestNanos = entry.degradedSinceNanos + delayNanos;
-    long latestNanos = entry.degradedSinceNanos + context.config().repairDelayNanos();
-    return healthMonitor.isDegraded(entry.info)
-        ? earliestNanos
-        : Math.max(earliestNanos, Math.min(lastSealNanos + delayNanos, latestNanos));
   }
 
   /** Returns the last LSN of the sealed segment at {@code index} in LSN order. */
