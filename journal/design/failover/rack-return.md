@@ -27,7 +27,7 @@ So it is the latest replica, which barred it from moves, although only moves low
 | Change | Before | After |
 |---|---|---|
 | A repair that only adds a rack runs alone, and pauses for four times its duration, up to 2 s. The longest write after the return, in ms, where it was 117, 227 and 323 before it | 351, 775, 1,198 | 131, 312, 402, with the next change |
-| A segment that only lacks a rack waits for the ordinary flushes, while the log seals one every 5 s and for up to 60 s. Flushes in the 12 s after the return, where 68 to 71 are usual | 157 to 159 | Under 88 |
+| **Removed; see below.** A segment that only lacks a rack waits for the ordinary flushes, while the log seals one every 5 s and for up to 60 s. Flushes in the 12 s after the return, where 68 to 71 are usual | 157 to 159 | Under 88 |
 | A late server receives moves if its delay is below the median. Moves within 63 s, of about 40 that even out the ranges | 4, 21, 0 | 39, 37, 33 |
 | File moves skip the files on too few racks, which they would otherwise copy to the emptier disks of the returned rack. | Not measured | |
 
@@ -49,11 +49,15 @@ The servers' mean write latency was at most 133 ms meanwhile. In the 10 s after 
 ## Costs
 
 - A small file waits about ten times as long for its third rack. It has three replicas on two racks meanwhile. A file that takes over 0.5 s to copy loses less, but at least the second concurrent repair.
-- Under load, `wait-replicated` and a healthy status can take 60 s after a rack's return, instead of 5 s.
 - The earlier moves stall their ranges. With them, the simulated longest writes rose to 188, 345 and 548 ms.
 - An idle server that is late only on its peer port can now receive ranges. Its writes then show a delay, which stops the moves.
 
 Repairs of missing or corrupt replicas are unchanged, as is the release of a segment that has lost one.
+
+## What was removed
+
+The wait of segments for the ordinary flushes is commit `a60bd28f`. With it, `wait-replicated` exceeded its 30 s in `RollingRestartScenarioTest`, so each rack of a restart would have cost up to a minute.
+It had shown no gain on real processes, and the test of the longest write passes without it.
 
 ## Wrong guesses
 

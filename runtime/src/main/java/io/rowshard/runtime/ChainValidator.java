@@ -93,7 +93,8 @@ final class ChainValidator {
 
   private static HashCode computeDigest(X509Certificate[] chain, String authType, Usage usage)
       throws CertificateException {
-    Hasher hasher = Hashing.sha256().newHasher().putUnencodedChars(usage.name()).putInt(chain.length);
+    Hasher hasher =
+        Hashing.sha256().newHasher().putUnencodedChars(usage.name()).putInt(chain.length);
     for (X509Certificate certificate : chain) {
       byte[] encoded = certificate.getEncoded();
       hasher.putInt(encoded.length).putBytes(encoded);

@@ -56,23 +56,6 @@ final class RackReturnScenarioTest {
     assertThat(scenario.cluster.getMetadata().findMisplacedFiles().fileIds()).isEmpty();
   }
 
-  @Test
-  void busyLogsLeaveTheirSegmentsToTheOrdinaryFlushes() {
-    long usualFlushCount = countFlushesUnderLoad(ofSeconds(12));
-
-    rack.forEach(Node::start);
-
-    assertThat(countFlushesUnderLoad(ofSeconds(12))).isLessThan(usualFlushCount * 5 / 4);
-    runLoad(ofSeconds(30));
-    assertThat(scenario.cluster.getMetadata().findMisplacedFiles().fileIds()).isEmpty();
-  }
-
-  private long countFlushesUnderLoad(Duration duration) {
-    long initialCount = scenario.getCount("server.flushes");
-    runLoad(duration);
-    return scenario.getCount("server.flushes") - initialCount;
-  }
-
   /** Writes new rows to the ranges in turn, and returns the longest latency. */
   @CanIgnoreReturnValue
   private Duration runLoad(Duration duration) {
