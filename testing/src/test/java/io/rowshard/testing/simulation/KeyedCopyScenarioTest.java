@@ -124,6 +124,25 @@ final class KeyedCopyScenarioTest {
 
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void copyOfAWriteWhoseTableWasDroppedHasNoEffectInTheNextTable() {
+    scenario.blockReplies();
+    var write = scenario.client.write(createKeyedIncrement());
+    scenario.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(scenario.readRow().getLong("count")).isOne();
+    recreateTable();
+    scenario.dropRepliesAndHeal();
+    WriteException failure = scenario.awaitFailure(write);
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.TABLE_NOT_FOUND);
+    assertThat(failure.getStatus()).isEqualTo(WriteStatus.UNKNOWN);
+
+    scenario.simulation.runUntil(scenario.client.write(failure.getMutation())::isDone);
+
+    var row = scenario.simulation.await(scenario.observer.get(Scenario.TABLE, Scenario.KEY));
+    assertSoftly(softly -> softly.assertThat(row).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keyHistoryExcludesAnAttemptBeforeACreationAtVersion2() {
     checkHistoryAfterRecreation(ClusterVersion.V2, 10_000);
   }
