@@ -15,7 +15,7 @@ A trace of each client's requests, printed when it sent a row that was 4 s older
 
 | Finding | Change | Gain by itself |
 |---|---|---|
-| The compaction policy read one footer of each range every 2 s, and then started merges. Paced flushes took 10 to 20% of the CPU, because the log grew three times as fast as usual. | `CatchUpMonitor` defers those, and relocations, while the server replays or has a backlog, and for as long again. The limit is 30 s after the replay. Repairs, purges, and the flushes and merges that a limit requires do not wait. | One pair: the backlog ended after 10 s instead of 23. In that slow run, the probes also timed out. |
+| The compaction policy read one footer of each range every 2 s, and then started merges. Paced flushes took 10 to 20% of the CPU, because the log grew three times as fast as usual. | `CatchUpMonitor` defers those, and relocations, while the server replays or has a backlog, and for as long again. The limit is 30 s after a replay last started or ended, because one can [wait for disk space](../../bugs/failover/blocked-replay-keeps-cluster-full.md). Repairs, purges, and the flushes and merges that a limit requires do not wait. | One pair: the backlog ended after 10 s instead of 23. In that slow run, the probes also timed out. |
 | A server that replays needs about 3 s to answer 4,000 new connections, which was the timeout of a client's probe. In two of six runs, nearly every client connected twice. | A probe of a port that was closed waits for a third of the delivery timeout. | No later run with 4,000 clients repeated its probes. Most earlier ones had not either. |
 | A flow had to prove cheap before its batches ran from the intake queue. After a restart all flows are new, so the requests with the oldest rows were split into queued tasks, which cost more and time out. | A new client's batches run at once if their ranges are cheap. | In one profile each, queued tasks fell from 36% to 2% of the loop in the backlog's first pass. |
 | Rows that had moved from another server, or were refused as overloaded, waited for a credit that was queued by the age of younger rows. One traced row lost 5 s. | The client renews its credit request when older rows become ready. | Only `OutageTest` shows it alone. |

@@ -20,7 +20,13 @@ final class CatchUpMonitor {
 
   private long updateNanos;
 
-  /** No catch-up outlasts this time, which each replay renews. */
+  /** The number of replaying ranges at the last update. */
+  private long lastReplayCount;
+
+  /**
+   * No catch-up outlasts this time, which the start and the end of each replay renew. A replay that
+   * only continues does not, because it may wait for the disk space that deferred work would free.
+   */
   private long maxEndNanos = Long.MIN_VALUE;
 
   /** How long the catch-up lasts if the server is not behind again. */
@@ -33,16 +39,17 @@ final class CatchUpMonitor {
   /**
    * Returns whether the server is catching up. Call it periodically.
    *
-   * @param isReplaying whether any range of this server is making progress in a replay
+   * @param replayCount the number of this server's ranges that are replaying
    * @param backlogNanos see {@link io.rowshard.server.admission.Admission#getBacklogNanos}
    */
-  boolean updateState(boolean isReplaying, long backlogNanos, long nowNanos) {
+  boolean updateState(long replayCount, long backlogNanos, long nowNanos) {
     long elapsedNanos = nowNanos - updateNanos;
     updateNanos = nowNanos;
-    if (isReplaying) {
-      maxEndNanos = nowNanos + MAX_DURATION_NANOS;
+    if (replayCount != lastReplayCount) {
+      lastReplayCount = replayCount;
+      maxEndNanos = nowNanos - elapsedNanos + MAX_DURATION_NANOS;
     }
-    boolean isBehind = isReplaying || backlogNanos >= MIN_BACKLOG_NANOS;
+    boolean isBehind = replayCount > 0 || backlogNanos >= MIN_BACKLOG_NANOS;
     remainingNanos =
         nowNanos < maxEndNanos
             ? Math.max(0, remainingNanos + (isBehind ? elapsedNanos : -elapsedNanos))

@@ -40,13 +40,27 @@ final class CatchUpMonitorTest {
     }
   }
 
+  @Test
+  void blockedReplayDoesNotDeferBackgroundWorkForever() {
+    for (int second = 1; second < 60; second++) {
+      assertThat(monitor.updateState(1, 0, SECONDS.toNanos(second))).isEqualTo(second < 30);
+    }
+  }
+
+  @Test
+  void catchUpLastsWhileReplaysKeepEnding() {
+    for (int second = 1; second < 100; second++) {
+      assertThat(monitor.updateState(10 - second / 20, 0, SECONDS.toNanos(second))).isTrue();
+    }
+  }
+
   private void replayThrough(int lastSecond) {
     for (int second = 1; second <= lastSecond; second++) {
-      assertThat(monitor.updateState(true, 0, SECONDS.toNanos(second))).isTrue();
+      assertThat(monitor.updateState(1, 0, SECONDS.toNanos(second))).isTrue();
     }
   }
 
   private boolean isCatchingUp(int backlogSeconds, int second) {
-    return monitor.updateState(false, SECONDS.toNanos(backlogSeconds), SECONDS.toNanos(second));
+    return monitor.updateState(0, SECONDS.toNanos(backlogSeconds), SECONDS.toNanos(second));
   }
 }
