@@ -12,12 +12,12 @@ A heartbeat now has the age of the oldest row that waits for the server's capaci
 |---|---|---|
 | Balancing | No move to a server that is behind | It has no spare capacity, however the others compare. |
 | Shedding, drains and one server's failover | Its backlog counts as its delay, relative to the other servers | A starved server's ranges must go somewhere while all are behind. |
-| File moves | None with an owner or a target that is behind or recovers ranges | No client waits for them. |
+| File moves | None with an owner or a target that recovers ranges, or is behind within 30 s of that | No client waits for them. |
 
 Pausing the balancer while most servers are behind was rejected by reasoning. After a rack's return, the survivors may be the majority, and only moves relieve them.
 
 In the two restarts of `89c605ad`, none of the 20 servers whose samples we have gained a range while it still saved its backlog. That run had milder hosts and other changes, so its times say nothing about this one.
-The cost is that files do not move while a bulk load keeps a server behind.
+Deferring file moves for any backlog [stopped them during a bulk load](../../bugs/coordinator/bulk-load-stops-file-moves.md).
 
 ## Cold code
 

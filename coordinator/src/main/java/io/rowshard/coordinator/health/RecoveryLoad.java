@@ -10,6 +10,9 @@ public final class RecoveryLoad {
   /** Recoveries that are assigned this close together add up. */
   private static final long WINDOW_NANOS = SECONDS.toNanos(10);
 
+  /** The clients' default delivery timeout. A later backlog is an overload, which may not end. */
+  private static final long MAX_CATCH_UP_NANOS = SECONDS.toNanos(30);
+
   private int rangeCount;
   private long lastRangeNanos;
   private long lastLoadNanos;
@@ -43,6 +46,11 @@ public final class RecoveryLoad {
   /** Returns whether such a load is being recovered, or its backlog of writes may remain. */
   public boolean isActive(long nowNanos) {
     return lastLoadNanos != 0 && nowNanos - lastLoadNanos < WINDOW_NANOS;
+  }
+
+  /** Returns whether a backlog of writes can still be the result of such a load. */
+  public boolean explainsBacklog(long nowNanos) {
+    return lastLoadNanos != 0 && nowNanos - lastLoadNanos < MAX_CATCH_UP_NANOS;
   }
 
   /** Returns when the server last received or advanced such a load, or 0 if not in this term. */

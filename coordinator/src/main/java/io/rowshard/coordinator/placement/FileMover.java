@@ -267,14 +267,17 @@ public final class FileMover {
     return server.isResponsive() && !server.isLeaving();
   }
 
-  /** A server that recovers ranges or is behind its clients needs all its capacity for those. */
+  /**
+   * A server needs all its capacity for a recovery and the backlog that follows. The backlog of a
+   * bulk load defers no move, because it may last until the disks are full.
+   */
   private boolean canCopy(Server server) {
     long nowNanos = loop.getMonotonicNanos();
     return isActive(server)
         && server.canMakeProgress()
         && server.isPrompt()
         && !server.recoveryLoad.isActive(nowNanos)
-        && !server.backlog.isRecent(nowNanos);
+        && !(server.backlog.isRecent(nowNanos) && server.recoveryLoad.explainsBacklog(nowNanos));
   }
 
   private boolean canReceive(@Nullable Server server) {
