@@ -122,7 +122,10 @@ public final class ReadGate {
     }
 
     void start(MessageLite request, int waitMillis) {
-      metrics.reads.increment();
+      // A client's probe of this server's liveness names no range.
+      if (route.rangeId != 0) {
+        metrics.reads.increment();
+      }
       Range range = findRange(route);
       if (isDenied(range) || !awaitRange(route, range) || waitMillis <= 0) {
         dispatch();
