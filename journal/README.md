@@ -19,6 +19,7 @@ Add each new design entry or measurement to the index below.
 
 - [The starting architecture](design/runtime/architecture.md)
 - [What a cold process costs](design/runtime/cold-start.md)
+- [The order of compilation](design/runtime/compilation-order.md)
 - [Sockets, wake-ups and the event loop: what is left to save](design/runtime/foreground-cpu.md)
 - [Lingered writes as datagrams](design/runtime/datagrams.md)
 - [When a client leaves datagrams](design/runtime/datagram-fallback.md)
@@ -104,6 +105,12 @@ Add each new design entry or measurement to the index below.
 - [A rack's ranges on a slow survivor](design/failover/slow-survivors.md)
 - [Capacity from CPU pressure](design/failover/cpu-pressure.md)
 - [Writes before replay](design/failover/writes-before-replay.md)
+- [Catching up after a restart](design/failover/catch-up.md)
+- [Log reads after racks lose power in turn](design/failover/chained-log-reads.md)
+- [Where ranges go while servers catch up](design/failover/placement-during-catch-up.md)
+- [The return of a rack](design/failover/rack-return.md)
+- [One cost decides the eviction of a slow server](design/failover/eviction-cost.md)
+- [Taking ranges from a slow server](design/failover/hand-over.md)
 
 ### Coordinator
 
@@ -144,6 +151,7 @@ Add each new design entry or measurement to the index below.
 
 - [Keeping clusters apart](design/security/handshake.md)
 - [Mutual TLS](design/security/tls.md)
+- [The cost of handshakes after a restart](design/security/handshake-cost.md)
 - [The grant `update`](design/security/update-grant.md)
 
 ### Other interfaces
