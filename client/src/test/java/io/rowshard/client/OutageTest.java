@@ -288,16 +288,32 @@ class OutageTest {
     test.simulation.runFor(ofSeconds(5));
     long probeCount = metrics.getProbeRequestCount();
 
-    SimulatedProcess process = test.getProcess(0).getMachine().startProcess();
-    FakeServer killed = test.getServer(0);
-    var unused =
-        new FakeServer(test.cluster, killed.id, process, process.getNetwork(), killed.address);
+    SimulatedProcess process = restartServer(0);
     process.pause();
     test.simulation.runFor(ofSeconds(9));
     process.resume();
 
     test.await(write);
     assertThat(metrics.getProbeRequestCount() - probeCount).isEqualTo(1);
+  }
+
+  @Test
+  void lostProbeOfARestartedServerIsRepeatedWhateverTheDeliveryTimeout() {
+    ClientCore longTimeoutClient =
+        test.warmUp(test.connect(test.configure().deliveryTimeout(Duration.ofMinutes(20))));
+    test.getProcess(0).kill();
+    var write = longTimeoutClient.write(createIncrement("a"));
+    test.simulation.runFor(ofSeconds(5));
+    SimulatedProcess process = restartServer(0);
+    process.pause();
+    test.simulation.runFor(ofSeconds(5));
+
+    process.getMachine().cutPower();
+    test.simulation.runFor(ofSeconds(1));
+    restartServer(0);
+
+    assertThat(test.measureWait(write)).isLessThan(ofSeconds(10));
+    assertThat(write.join().getLong("n")).isEqualTo(1);
   }
 
   @Test
@@ -433,5 +449,13 @@ class OutageTest {
         + metrics.getCreditRequestCount()
         + metrics.getLocationRequestCount()
         + metrics.getProbeRequestCount();
+  }
+
+  private SimulatedProcess restartServer(int index) {
+    SimulatedProcess process = test.getProcess(index).getMachine().startProcess();
+    FakeServer killed = test.getServer(index);
+    var unused =
+        new FakeServer(test.cluster, killed.id, process, process.getNetwork(), killed.address);
+    return process;
   }
 }

@@ -1,6 +1,7 @@
 package io.rowshard.client.internal.health;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
@@ -31,6 +32,9 @@ public final class MonitoredServer {
   // Silence is counted in checks, not in elapsed time, so a pause of this process counts once.
   private static final int CHECKS_BEFORE_KEEP_ALIVE = 2;
   private static final int CHECKS_BEFORE_SILENT = 10;
+
+  /** The probe may be lost with the server's machine, and the server's requests wait for it. */
+  private static final long MAX_RESTART_PROBE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   private final ClientContext context;
   private final HealthMonitor monitor;
@@ -264,8 +268,9 @@ public final class MonitoredServer {
    * at once. A second connection would queue behind them, and cost it a second handshake.
    */
   private long getProbeTimeoutNanos() {
-    return Math.max(
-        probes.getRequestTimeoutNanos(), wasPortClosed ? context.deliveryTimeoutNanos() / 3 : 0);
+    long restartTimeoutNanos =
+        Math.min(context.deliveryTimeoutNanos() / 3, MAX_RESTART_PROBE_TIMEOUT_NANOS);
+    return Math.max(probes.getRequestTimeoutNanos(), wasPortClosed ? restartTimeoutNanos : 0);
   }
 
   private void recordProbeReply() {
