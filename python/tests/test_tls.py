@@ -212,3 +212,18 @@ def test_one_caller_cannot_take_every_call(cluster: Cluster, table: str) -> None
             admin.get(table, "row")
         except rowshard.RowshardError as failure:
             pytest.fail(str(failure))
+
+
+def test_gateway_issues_no_session_ticket(cluster: Cluster, gateway: Gateway) -> None:
+    """A resumed session would outlive an intermediate certificate of its caller."""
+    directory = cluster.directory / "tls"
+    context = ssl.create_default_context(cafile=directory / "admin/ca.crt")
+    context.load_cert_chain(directory / "admin/tls.crt", directory / "admin/tls.key")
+    context.set_alpn_protocols(["h2"])
+    with (
+        socket.create_connection(("127.0.0.1", gateway.port), 60) as connection,
+        context.wrap_socket(connection, server_hostname="127.0.0.1") as secured,
+    ):
+        assert secured.recv(1), "a ticket would precede the first HTTP/2 frame"
+        assert secured.session is not None
+        assert not secured.session.has_ticket

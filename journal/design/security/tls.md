@@ -11,7 +11,8 @@ Every port needs authentication, and a client's certificate must not be able to 
 - **Callers check the role `node`, not the host name.** Any node can already read and change all data, so a host check would
   protect nothing, and it would tie certificates to addresses.
 - **BoringSSL through Netty, with the JDK as the fallback.** The JDK's engine was not measured.
-- **Validity is checked again after the handshake**, because a resumed session skips the trust manager.
+- **Validity is checked again after the handshake**, because a resumed session skips the trust manager. Nodes and gateways also
+  [issue no session tickets](../../bugs/security/resumed-session-outlived-certificate.md).
 
 ## A certificate that expires while its node runs
 

@@ -42,6 +42,12 @@ final class TlsMaterial {
   /** A node issues no stateless tickets, so the JDK would cache a session for each HTTP probe. */
   private static final int MAX_CACHED_SESSION_COUNT = 64;
 
+  /**
+   * Disables resumption, which would admit an expired chain. The JDK has no switch for that, but it
+   * issues no ticket if sessions outlast the seven days that TLS 1.3 permits for one.
+   */
+  private static final int SESSION_TIMEOUT_SECONDS = 8 * 24 * 3600;
+
   private final List<X509Certificate> authorities;
   private final Instant expiry;
 
@@ -149,6 +155,7 @@ final class TlsMaterial {
       TrustManager[] trustManagers = {getTrustManager(minimumCallerRole)};
       context.init(keyManagers.getKeyManagers(), trustManagers, null);
       context.getServerSessionContext().setSessionCacheSize(MAX_CACHED_SESSION_COUNT);
+      context.getServerSessionContext().setSessionTimeout(SESSION_TIMEOUT_SECONDS);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK does not support " + PROTOCOL, e);
