@@ -8,4 +8,4 @@
 
 **Fix.** It compares the cells one by one, which now includes their types and deletions. A suffix matches only a longer value that ends with it, and both must yield the same row from the previous one, if any consumer has that.
 
-**Test.** Seeds 19 and 20 failed before, and pass with the same product code.
+**Test.** Seeds 19 and 20 failed before, and pass with the same product code. `ChangeCheckerTest` shows that it still rejects differing changes.

@@ -9,3 +9,6 @@
 **Fix.** It also confirms the time if a fault has stopped all servers at once. Any other seed, and the final power loss of such a seed, must still leave no gap.
 
 **Test.** The failing seed passes with the same product code.
+
+**What failed.** We tried to confirm only if no server had run for over 5 s. The original seed then failed again: it cuts the power five times in 14 s, and no interval without a server exceeds 0.3 s.
+The gap presumably adds up over restarts between which no coordinator completes a vote. A narrower condition must measure that interval.
