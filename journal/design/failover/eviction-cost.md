@@ -21,7 +21,7 @@ The difference is how long planned moves take. That process cannot run in nine t
 | The time of the moves | The longest of 1 s divided by the share in which the process runs, eight typical steps or commits, and the time that they have taken so far, multiplied by the share of the ranges that remains |
 | An eviction | The square of its stall, which is 1 s or 16 times the usual delay. It is four times that for a recovering server, and grows with the load that failures have added to the survivors. |
 
-This deleted the severe limit, `SHED_TIMEOUT` with the measurement of stalled moves, the exception that preferred shedding after many failures, and the quarantine that grew with the lost capacity.
+This deleted the severe limit, the cause `SHED_TIMEOUT`, the exception that preferred shedding after many failures, and the quarantine that grew with the lost capacity.
 The rule for a stalled log stays. Such a log may wait for its followers or the coordinator, so its wait is no cost of staying.
 
 A rack's first failure now has no quarantine, nor has a first silence that ends in a new process. A returned rack had idled for 10 s while starved survivors shed onto each other. A crash no longer doubles the next quarantine for slowness.
@@ -59,7 +59,7 @@ Cells are the last second with a p99 above 150 ms, and the longest write in ms, 
 | 5% of the packets are lost | 2 to 9; 695 | 5 to 9; 771 |
 | 20% are lost | 2 to 3; 1,703 | 2 to 3; 1,775 |
 
-A server whose writes all take 200 ms, and which releases nothing, is now evicted after 7.8 s instead of 3.5 s. One that takes 800 ms among others of 200 ms has 15.5 s instead of 5.3 s. That is the intended trade: on the machines, such servers were in a burst.
+A server whose writes all take 200 ms, and which releases nothing, was evicted by the cost alone after 7.8 s instead of 3.5 s. So the timeout for a release [has returned](../../bugs/failover/server-without-releases-is-evicted-late.md), except for servers with high CPU pressure or a recent backlog. The tables predate that.
 
 ## A real process that runs for 5% of the time
 

@@ -3,6 +3,7 @@ package io.rowshard.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.rowshard.protocol.proto.ServerStatus;
 import io.rowshard.simulator.SimulatedMachine;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
@@ -19,6 +20,7 @@ class CatchUpTest {
 
   private final ControlPlane cluster = new ControlPlane(SERVER_COUNT, 100 * SERVER_COUNT);
   private final double[] backlogSeconds = new double[SERVER_COUNT];
+  private int firstServerDelayMillis;
 
   @Test
   @ExpectedToFail(
@@ -41,6 +43,22 @@ class CatchUpTest {
 
     catchUp(8, index -> index == 0 ? 0.5 : 2.5);
     catchUp(10, index -> 4);
+
+    assertThat(cluster.getCount("evictions")).isZero();
+  }
+
+  /** Its delay is high, and its releases wait behind its backlog. */
+  @Test
+  void slowServerThatReleasesNothingIsNotEvictedWhileItCatchesUp() {
+    restartServers();
+    cluster.servers.get(0).releasesRanges = false;
+    catchUp(12, index -> index == 0 ? 0.5 : 2.5);
+
+    firstServerDelayMillis = 200;
+    catchUp(6, index -> 1);
+    assertThat(cluster.getStatus().getServersList()).filteredOn(ServerStatus::getSlow).hasSize(1);
+    firstServerDelayMillis = 0;
+    catchUp(10, index -> 1);
 
     assertThat(cluster.getCount("evictions")).isZero();
   }
@@ -76,7 +94,8 @@ class CatchUpTest {
         server
             .health
             .setBacklogMillis((int) (1000 * backlogSeconds[index]))
-            .setMaxWriteLatencyMillis(isBehind ? 80 : 50)
+            .setMaxWriteLatencyMillis(
+                Math.max(isBehind ? 80 : 50, index == 0 ? firstServerDelayMillis : 0))
             .setRowsPerSecond((float) (isBehind ? 6000 * rate : 6000));
       }
       cluster.runForSeconds(TICK_SECONDS);

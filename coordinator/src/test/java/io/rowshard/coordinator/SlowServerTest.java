@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Closes the loop between the coordinator and servers whose delay depends on their ranges. */
 class SlowServerTest {
@@ -32,8 +34,8 @@ class SlowServerTest {
     "2000, true, 1.5, 1",
     "2000, false, 1.5, 1",
     "200, true, 5.5, 0",
-    "800, false, 4.25, 1",
-    "200, false, 8.25, 1"
+    "800, false, 4, 1",
+    "200, false, 4, 1"
   })
   void slowServerLosesItsRanges(
       int delayMillis, boolean releasesRanges, double seconds, int expectedEvictionCount) {
@@ -348,6 +350,53 @@ class SlowServerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Its capacity returns sooner than in release 0.3.0, and overloads it again",
+      withExceptions = MultipleFailuresError.class)
+  void severelyOverloadedServerNeedsAtMostFiveMovesInFortySeconds() {
+    ControlPlane cluster = new ControlPlane(6, 120);
+    runWithDelays(cluster, 40, (index, rangeCount) -> index == 0 && rangeCount > 16 ? 800 : 10);
+
+    assertThat(cluster.getCount("evictions")).as("evictions").isZero();
+    assertSoftly(
+        softly -> {
+          softly.assertThat(cluster.countOpenRanges().get(0)).as("ranges").isBetween(15, 16);
+          softly.assertThat(cluster.getCount("moves")).as("moves").isLessThanOrEqualTo(5);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The quarantine does not grow with the lost capacity",
+      withExceptions = MultipleFailuresError.class)
+  void evictedServerGetsNoRangeForThirtyThreeSecondsAfterItsDelayEnds() {
+    ControlPlane cluster = new ControlPlane(8, 320);
+    runWithDelays(cluster, 10, (index, rangeCount) -> index == 0 ? 2000 : 10);
+    runWithDelays(cluster, 33, (index, rangeCount) -> 10);
+
+    assertThat(cluster.getCount("evictions")).isOne();
+    assertSoftly(softly -> softly.assertThat(cluster.countOpenRanges().get(0)).isZero());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The quarantine does not grow with the lost capacity",
+      withExceptions = MultipleFailuresError.class)
+  void starvedServersGetNoRangeForTwentySecondsAfterTheyShed() {
+    ControlPlane cluster =
+        new ControlPlane(30, 3000, UnaryOperator.identity(), index -> "rack-" + index % 3);
+    cluster.runForSeconds(10);
+    List<Integer> starvedIndexes = List.of(0, 1, 3);
+    starveServers(cluster, starvedIndexes, 0.2f, 0);
+
+    assertSoftly(
+        softly ->
+            softly
+                .assertThat(starvedIndexes.stream().map(cluster.countOpenRanges()::get))
+                .containsOnly(0));
+  }
+
+  @Test
   void recoveredServerRegainsItsLoadGraduallyAndGetsNoRecoveriesMeanwhile() {
     ControlPlane cluster = new ControlPlane(8, 320);
     runWithDelays(cluster, 10, (index, rangeCount) -> index == 0 ? 2000 : 10);
@@ -633,21 +682,7 @@ class SlowServerTest {
             serverCount, 100 * serverCount, UnaryOperator.identity(), index -> "rack-" + index % 3);
     cluster.runForSeconds(10);
     List<Integer> starvedIndexes = List.of(0, 1, 3);
-    IntBinaryOperator delays =
-        (index, rangeCount) -> {
-          boolean isStarved = starvedIndexes.contains(index);
-          float pressure = isStarved ? (rangeCount > 0 ? loadPressure : idlePressure) : 0;
-          cluster.servers.get(index).health.getDelaysBuilder().setCpuPressure(pressure);
-          return rangeCount > (isStarved ? 70 : 180) ? 500 : 10;
-        };
-    runWithDelays(
-        cluster,
-        6,
-        (index, rangeCount) ->
-            delays.applyAsInt(index, starvedIndexes.contains(index) ? 100 : rangeCount));
-    runWithDelays(cluster, 10, delays);
-    assertThat(starvedIndexes.stream().map(cluster.countOpenRanges()::get)).containsOnly(0);
-    runWithDelays(cluster, 10, delays);
+    IntBinaryOperator delays = starveServers(cluster, starvedIndexes, loadPressure, idlePressure);
 
     for (int index = 2; index < serverCount; index += 3) {
       cluster.serverMachines.get(index).cutPower();
@@ -766,5 +801,26 @@ class SlowServerTest {
               });
       cluster.runForSeconds(TICK_SECONDS);
     }
+  }
+
+  /** Overloads the servers for 6 s, runs for 20 s more, and returns the model of delays. */
+  private static IntBinaryOperator starveServers(
+      ControlPlane cluster, List<Integer> starvedIndexes, float loadPressure, float idlePressure) {
+    IntBinaryOperator delays =
+        (index, rangeCount) -> {
+          boolean isStarved = starvedIndexes.contains(index);
+          float pressure = isStarved ? (rangeCount > 0 ? loadPressure : idlePressure) : 0;
+          cluster.servers.get(index).health.getDelaysBuilder().setCpuPressure(pressure);
+          return rangeCount > (isStarved ? 70 : 180) ? 500 : 10;
+        };
+    runWithDelays(
+        cluster,
+        6,
+        (index, rangeCount) ->
+            delays.applyAsInt(index, starvedIndexes.contains(index) ? 100 : rangeCount));
+    runWithDelays(cluster, 10, delays);
+    assertThat(starvedIndexes.stream().map(cluster.countOpenRanges()::get)).containsOnly(0);
+    runWithDelays(cluster, 10, delays);
+    return delays;
   }
 }

@@ -21,9 +21,13 @@ record CpuPressures(double medianPressure, double meanRangeCount) {
    * its delay is high, while planned moves are still fast.
    */
   boolean isLoadExcessive(Observation server, Capacity capacity) {
-    return getExcess(server) > HIGH_EXCESS
+    return isPressureHigh(server)
         && Math.min(getLoadShare(server), capacity.share())
             > Capacity.computeShareUnderPressure(getExcess(server));
+  }
+
+  boolean isPressureHigh(Observation server) {
+    return getExcess(server) > HIGH_EXCESS;
   }
 
   double getExcess(Observation server) {

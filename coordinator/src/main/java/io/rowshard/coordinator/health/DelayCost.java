@@ -8,12 +8,13 @@ import com.google.common.primitives.Doubles;
  *
  * @param moveSeconds for how long its ranges have been moving away, multiplied by the share of them
  *     that remains. The remaining moves are expected to take as long.
+ * @param moveStallNanos for how long it has released no range, without a known temporary cause
  * @param rangeCount its ranges at the last evaluation
  * @param excessNanos for how much longer an eviction has been cheaper than dearer, since its delay
  *     was last normal
  */
-record DelayCost(double moveSeconds, int rangeCount, long excessNanos) {
-  static final DelayCost NONE = new DelayCost(0, 0, 0);
+record DelayCost(double moveSeconds, long moveStallNanos, int rangeCount, long excessNanos) {
+  static final DelayCost NONE = new DelayCost(0, 0, 0, 0);
 
   /** Planned moves relieve a server after it has run for at least this time. */
   private static final double MIN_MOVE_RUN_SECONDS = 1;
@@ -25,12 +26,16 @@ record DelayCost(double moveSeconds, int rangeCount, long excessNanos) {
 
   /**
    * Accounts for {@code elapsedNanos} in which the server sheds load, or has no unfinished move.
+   * {@code expectsRelease} is false while a temporary cause explains slow moves.
    */
-  DelayCost addMoveTime(Observation server, boolean isShedding, long elapsedNanos) {
+  DelayCost addMoveTime(
+      Observation server, boolean isShedding, boolean expectsRelease, long elapsedNanos) {
+    boolean isMoving = isShedding && server.hasOutgoingMoves();
     double remainingShare = Math.min(1, (double) server.rangeCount() / Math.max(1, rangeCount));
     return new DelayCost(
-        isShedding && server.hasOutgoingMoves()
-            ? moveSeconds * remainingShare + elapsedNanos / 1e9
+        isMoving ? moveSeconds * remainingShare + elapsedNanos / 1e9 : 0,
+        isMoving && expectsRelease && server.rangeCount() >= rangeCount
+            ? moveStallNanos + elapsedNanos
             : 0,
         server.rangeCount(),
         excessNanos);
@@ -58,6 +63,6 @@ record DelayCost(double moveSeconds, int rangeCount, long excessNanos) {
   }
 
   DelayCost withExcess(long nanos) {
-    return new DelayCost(moveSeconds, rangeCount, Math.max(0, nanos));
+    return new DelayCost(moveSeconds, moveStallNanos, rangeCount, Math.max(0, nanos));
   }
 }

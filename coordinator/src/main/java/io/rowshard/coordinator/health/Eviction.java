@@ -21,7 +21,7 @@ record Eviction(int serverId, Location location, Cause cause, long timeNanos) {
     UNCONFIRMED_TABLE_CHANGE(Severity.BLOCKING),
     /** Another rack needs the server for replicas, and cannot use it. */
     UNUSABLE_RACK(Severity.BLOCKING),
-    /** Its {@link DelayCost} exceeds that of an eviction. */
+    /** Its {@link DelayCost} exceeds that of an eviction, or it is slow and releases no range. */
     SEVERE_DELAY(Severity.SLOW);
 
     final Severity severity;

@@ -115,6 +115,7 @@ public final class HealthMonitor {
         contact.heartbeat.getRowsPerSecond(),
         server.getRanges().size(),
         server.outgoingMoveCount > 0,
+        server.backlog.isRecent(loop.getMonotonicNanos()),
         server.isWarm,
         server.isLeaving(),
         server.info.getState() == ServerInfo.State.DECOMMISSIONED,

@@ -38,6 +38,9 @@ final class HealthPolicy {
   /** In slow timeouts. By default it just exceeds the two reports in which one pause can appear. */
   private static final double SEVERE_TIMEOUTS = 1.0 / 3;
 
+  /** In slow timeouts, the shortest time without a release that evicts a slow server. */
+  private static final double MOVE_STALL_TIMEOUTS = 0.75;
+
   /**
    * A server regains its capacity in this many times the shortest quarantine. One that has lost
    * little is near its limit, and so approaches it slowly.
@@ -166,7 +169,14 @@ final class HealthPolicy {
         new Symptom(
             Cause.SEVERE_DELAY,
             member -> member.health.delayCost().excessNanos(),
-            (long) (SEVERE_TIMEOUTS * (double) config.slowTimeoutNanos())));
+            (long) (SEVERE_TIMEOUTS * (double) config.slowTimeoutNanos())),
+        // Moves that do not advance never relieve the server, so its cost of staying is unbounded.
+        new Symptom(
+            Cause.SEVERE_DELAY,
+            member -> member.health.delayCost().moveStallNanos() / getTimeoutFactor(member),
+            Math.max(
+                (long) (MOVE_STALL_TIMEOUTS * (double) config.slowTimeoutNanos()),
+                MILLISECONDS.toNanos(delayLimits.evictionMillis()))));
   }
 
   private void updateCondition(Member member) {
@@ -243,7 +253,14 @@ final class HealthPolicy {
   private void updateDelayCost(Member member, long elapsedNanos) {
     Observation observed = member.observed;
     boolean isShedding = member.health.capacity().isShedding();
-    DelayCost cost = member.health.delayCost().addMoveTime(observed, isShedding, elapsedNanos);
+    // A burst of CPU pressure and a backlog delay releases too, but end without an eviction.
+    boolean expectsRelease =
+        delayLimits.isDelayHigh(observed)
+            && !isDelayUnknown(member)
+            && !pressures.isPressureHigh(observed)
+            && !observed.hasRecentBacklog();
+    DelayCost cost =
+        member.health.delayCost().addMoveTime(observed, isShedding, expectsRelease, elapsedNanos);
     if (observed.rangeCount() == 0 || !delayLimits.isDelayHigh(observed)) {
       cost = cost.withExcess(0);
     } else if (!isDelayUnknown(member)) {

@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
  * @param cpuPressure the share of the last seconds in which its process could not run
  * @param recentCpuPressure the same for about its last status
  * @param hasOutgoingMoves whether it has been asked to release a range that it still owns
+ * @param hasRecentBacklog whether it is behind its clients, or has only just caught up
  * @param isWarm whether its process had a log before this one, or has shed load
  * @param leaving whether an operator has asked it to release its ranges
  * @param decommissioned whether it has released all its ranges and replicas
@@ -48,6 +49,7 @@ record Observation(
     double rowsPerSecond,
     int rangeCount,
     boolean hasOutgoingMoves,
+    boolean hasRecentBacklog,
     boolean isWarm,
     boolean leaving,
     boolean decommissioned,

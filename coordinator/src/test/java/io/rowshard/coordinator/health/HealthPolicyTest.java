@@ -2,6 +2,7 @@ package io.rowshard.coordinator.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.base.Splitter;
 import io.rowshard.coordinator.CoordinatorConfig;
@@ -15,8 +16,11 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * Runs the policy alone for 150 s. An event is {@code SECONDS SYMPTOM SERVERS}, and lasts until the
@@ -47,6 +51,8 @@ final class HealthPolicyTest {
     SLOW,
     /** Its process runs for a tenth of the time, and its delay is 400 ms. */
     STARVED,
+    /** Its event loop is 400 ms late, and it reports no CPU pressure. */
+    LATE_LOOP,
     /** Its delay is 200 ms. */
     LATE,
     /** Late, and releases no range. */
@@ -100,8 +106,8 @@ final class HealthPolicyTest {
           briefly late server             |  6 | 5 LATE 0, 6.75 NONE 0             | none
           slow until it sheds             |  6 | 5 LATE 0, 8.5 NONE 0              | 7.0 SHED 0, 12.4 KEEP_70 0, 52.4 FULL 0
           late again after its return     |  6 | 2 LATE 0, 5.5 NONE 0, 30 LATE 0, 32.75 NONE 0 | 4.0 SHED 0, 9.4 KEEP_70 0, 32.0 SHED 0, 36.6 KEEP_64 0, 86.6 FULL 0
-          slow server releases nothing    |  6 | 5 STUCK 0                         | 7.0 SHED 0, 12.8 SEVERE_DELAY 0
-          no release under a common load  |  6 | 5 LATE 1-5, 5 STUCK_UNDER_LOAD 0  | 7.0 SHED 0, 20.5 SEVERE_DELAY 0
+          slow server releases nothing    |  6 | 5 STUCK 0                         | 7.0 SHED 0, 8.5 SEVERE_DELAY 0
+          no release under a common load  |  6 | 5 LATE 1-5, 5 STUCK_UNDER_LOAD 0  | 7.0 SHED 0, 10.3 SEVERE_DELAY 0
           all servers slow                |  6 | 5 SLOW 0-5                        | none
           all servers late                |  6 | 5 LATE 0-5                        | none
           shedding makes the others late  |  8 | 5 LATE 0, 8 LATE 1-7              | 7.0 SHED 0, 11.9 KEEP_80 0, 51.9 FULL 0
@@ -154,6 +160,22 @@ final class HealthPolicyTest {
           """)
   void policyTakesExactlyTheExpectedActions(
       String name, String size, String events, String expectedActions) {
+    assertThat(runPolicy(size, events)).as(name).isEqualTo(expectedActions);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without CPU pressure, a step of 400 ms costs less than an eviction",
+      withExceptions = MultipleFailuresError.class)
+  void serverWithALateLoopIsEvictedPromptly() {
+    String actions = runPolicy("6", "5 LATE_LOOP 0");
+
+    assertThat(actions).isIn("5.6 SEVERE_DELAY 0", "7.0 SHED 0");
+    assertSoftly(softly -> softly.assertThat(actions).isEqualTo("5.6 SEVERE_DELAY 0"));
+  }
+
+  /** Returns the policy's actions. */
+  private static String runPolicy(String size, String events) {
     List<String> sizeParts = Splitter.on(" by ").splitToList(size);
     List<String> racks = parseRacks(sizeParts.get(0));
     int serversPerMachine = sizeParts.size() == 1 ? 1 : Integer.parseInt(sizeParts.get(1));
@@ -202,7 +224,7 @@ final class HealthPolicyTest {
         actionLog.entrySet().stream()
             .map(entry -> entry.getKey() + " " + String.join(" ", entry.getValue()))
             .collect(Collectors.joining(", "));
-    assertThat(actions.isEmpty() ? "none" : actions).as(name).isEqualTo(expectedActions);
+    return actions.isEmpty() ? "none" : actions;
   }
 
   /** Returns the rack of each server. */
@@ -285,7 +307,7 @@ final class HealthPolicyTest {
               case NONE, HUNG -> 10;
               case STALLED, BLOCKED -> Math.max(delayMillis, ageMillis);
               case LATE, STUCK -> 200;
-              case STARVED -> 400;
+              case STARVED, LATE_LOOP -> 400;
               case STUCK_UNDER_LOAD -> 800;
               default -> 2000;
             };
@@ -307,12 +329,15 @@ final class HealthPolicyTest {
           symptom == Symptom.HUNG,
           delayMillis,
           /* medianDelayMillis= */ delayMillis,
-          /* stepDelayMillis= */ symptom == Symptom.STARVED ? delayMillis : 10,
+          /* stepDelayMillis= */ symptom == Symptom.STARVED || symptom == Symptom.LATE_LOOP
+              ? delayMillis
+              : 10,
           /* cpuPressure= */ 0,
           /* recentCpuPressure= */ symptom == Symptom.STARVED ? 0.9 : 0,
           symptom == Symptom.BUSY ? 50_000 : 50 * rangeCount,
           rangeCount,
           /* hasOutgoingMoves= */ isStuck() && capacity.isShedding(),
+          /* hasRecentBacklog= */ false,
           /* isWarm= */ true,
           /* leaving= */ decommissioned,
           decommissioned,
