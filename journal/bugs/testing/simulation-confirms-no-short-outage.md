@@ -10,5 +10,5 @@
 
 **Test.** The failing seed passes with the same product code.
 
-**What failed.** We tried to confirm only if no server had run for over 5 s. The original seed then failed again: it cuts the power five times in 14 s, and no interval without a server exceeds 0.3 s.
+**What failed.** We tried to confirm only if no server had run for over 5 s. One of 22 seeds then failed, and so did the original one. That one cuts the power five times in 14 s, and no interval without a server exceeds 0.3 s.
 The gap presumably adds up over restarts between which no coordinator completes a vote. A narrower condition must measure that interval.
