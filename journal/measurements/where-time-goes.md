@@ -233,3 +233,75 @@ One machine has neither these machines' cost of a packet nor hosts that withhold
 1. Why did writes stall for up to 22 s when a rack returned, on twelve servers with TLS, change streams and capped disks? Where does a restart's time go there? The same twelve answer that.
 2. On thirty servers, does each change to the recovery shorten the stalls after a restart of all nodes, a rack's loss and its return? The final commit then alternates with cb8e53ed on one cluster.
 3. Once the smaller runs have improved: how many running servers are evicted among 300, and where does the time go?
+
+## Thirty servers during the work on recovery
+
+Each run has these faults, in seconds of the load: one server loses power at 61 and starts at 69, a rack is cut off from 86 to 104, all nodes lose power at 131 and start at 136, and the racks lose power at 176, 180 and 183 and start at 188.
+The options were `--time-to-live 240 --ramp 30 --warm-up 20 --duration 185 --verify-delay 10`, with 20 generators of 3 cores. A pair is for the restart at once, and for the one in turn.
+A restart counts from the start command until the median, or the p99 for three seconds in a row, is under 500 ms. A rack's cut has the longest stall of its puts and of the others, in seconds.
+
+These single runs guided the work. Only the last two had the same hosts, so they isolate no change; the design files have what each gains by itself.
+
+| Commit | What it adds | Withheld: median; 90% | Restart: median, s | Restart: p99, s | Failed writes | A rack is cut off |
+|---|---|---|---|---|---|---|
+| a3f7dc44 | | 4%; 26% | 20, 25 | Over 39, over 44 | 4,278, 63,421 | 3.5; 2.4 |
+| 89c605ad | [The catch-up](../design/failover/catch-up.md), [placement](../design/failover/placement-during-catch-up.md) and [chained reads](../design/failover/chained-log-reads.md) | 4%; 7% of two racks | 14, 16 | 27, 29 | 0, 0 | 3.4; 2.4 |
+| d5a819f7 | [The order of compilation](../design/runtime/compilation-order.md) in three variants, and [the cost of an eviction](../design/failover/eviction-cost.md) | 5%; 16% | 12, 15 | 21, 26 | 0, 0 | 3.2; 2.8 |
+| f1bcb347 | [Paced repairs of racks](../design/failover/rack-return.md), and turns of moves | 3%; 7% | 12, 14 | 24, 21 | 0, 0 | 4.1; 3.0, on starved generators |
+| The same | [Paced log reads](../design/failover/chained-log-reads.md), which we removed | 4%; 11% | 14, 16 | 23, 42 | 0, 1 | 5.3; 4.9, likewise |
+
+Then cb8e53ed and 147c1478 alternated on one cluster, in this order. No answer was wrong.
+
+| Commit | Withheld: median; 90% | Median p99, ms | One power cut | A rack is cut off | Its return: longest stall; seconds above 1 s | Restart: median, s | Restart: p99, s | Failed writes | Rows per CPU second, with the faults |
+|---|---|---|---|---|---|---|---|---|---|
+| cb8e53ed | 4%; 9% | 41 | 0.80; 0.31 | 4.5; 3.1 | 1.8; 5 | 18, 21 | 29, 31 | 0, 3,946 | 7,217 |
+| 147c1478 | 4%; 9% | 70 | 1.31; 0.92 | 3.3; 2.3 | 4.7; 16 | 13, 13 | 23, 30 | 0, 0 | 8,086 |
+| cb8e53ed | 4%; 8% | 70 | 0.97; 1.40 | 4.2; 3.4 | 1.0; 1 | 17, 21 | 32, 36 | 0, 22,654 | 7,167 |
+| 147c1478 | 4%; 7% | 39 | 0.72; 0.59 | 3.0; 2.3 | 1.8; 3 | 12, 13 | 24, 34 | 0, 0 | 8,204 |
+| cb8e53ed | 5%; 10% | 41 | 1.36; 0.68 | 4.4; 3.1 | 0.8; 0 | 19, 27 | Over 39, over 44 | 30, 46,455 | 7,161 |
+| 147c1478 | 3%; 11% | 41 | 1.04; 0.67 | 3.1; 2.2 | 1.2; 1 | 13, 14 | 17, 18 | 0, 0 | 8,557 |
+
+- **A rack's return is worse in each pair.** In the first run of 147c1478, a returned server's disk hung and its log stalled, which set the 4.7 s; its other stalls reached 2.0 s. The rack now takes ranges 10 s earlier, beside its repairs. We did not test whether that is the cause.
+- **The gain in rows per CPU second is that of cold code**, of which these runs mostly consist. Warm code costs [about 4% more](../design/runtime/compilation-order.md) in its first minutes. The equilibrium shape was not measured again.
+
+Twelve servers had TLS, packets of 1,500 bytes, change streams and disks of 125 MiB/s. A rack lost power at second 78 and started at 103. All nodes lost power at 153 and started at 158, and one lost it again from 170 to 175. Each row is one run on its own hosts.
+
+| Commit | Withheld: median; 90% | Longest stall within 47 s of the rack's start, s | Restart: median; p99, s | Failed writes |
+|---|---|---|---|---|
+| a3f7dc44 | 1%; 5% | 2.8 | 24; 44 | 17,989 |
+| d5a819f7 | 6%; 23% | 4.5 | 57; over 71 | 912 |
+| cef9bb57 | 3%; 21% | 3.1 | 16; 21 | 0 |
+
+The second commit evicted servers for their backlog, which cascaded, and that rule was removed. Its nodes also restarted without their class archive, because our options differed between the starts.
+
+## Commit 1ac5f2f7 on 300 servers
+
+The load and the machines were as before. A server lost power at second 129, another paused from 152 to 166, and a rack was cut off from 179 to 213.
+
+**The run is incomplete.** Two generators could not connect to two servers, and exited before the load. The others had not finished their verification 80 s after it, probably because they waited for those two, and we then released the machines.
+So no answer was verified, the rate was 1,974,000 rows/s, and the clients' figures come from the logs of 148 generators. Those have each second's slowest write, but neither the stalls by range nor the p99 of the whole load.
+
+| Phase | Limit | Half | 90% | Last | Where the time went, up to 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| CPU that the hosts withheld from a server | 0 | 2.9% | 15% | 52% | | |
+| One write: each server's p99 by the probe | 7 ms | 35 ms | 78 ms | 906 ms | The mean inside the median server is 8 ms | The last was evicted in that window. Five of the twelve slowest had over 25% withheld |
+| One write of the load: each generator's median p99 | 0 | 39 ms | 45 ms | 188 ms | | One generator was above 150 ms, against nine before |
+| Server CPU | 0.27 cores | 0.41 | 0.50 | 0.68 | The median VM, at 6,809 rows/s: 0.29 computing, 0.12 in system calls, **0.90 sending** in the VM's network, 0.10 idle with disk I/O pending, 1.45 idle | The quantiles are sums of those of user and kernel time |
+| A power cut: from the eviction to a new owner's last open | 0.1 s | 0.31 s | 0.41 s | 0.47 s | **The log read 230 ms**, beside a fence of 52; replay 22, tail 18 | The longest log read took 374 ms |
+| The same: each generator's slowest write | 0.3 s | 0.75 s | 0.95 s | 1.0 s | Detection, the fence, then the clients' map | Not separated |
+| A pause: each generator's slowest write | 0.3 s | 0.92 s | 1.0 s | 12 s | The same | Not explained |
+| A rack of 100: from the first eviction to a new owner's last open | The partition's spread, and 0.6 s | 4.0 s | 5.8 s | 6.3 s | **The evictions spread over 5.4 s.** Log reads took 1.6 s | The longest log read took 2.2 s |
+| The same: each generator's slowest write | 5 s | 7.6 s | 8.1 s | 15 s | | Not separated |
+| Its return: the same, in the remaining 8 s | 0 | 2.4 s | 3.0 s | 4.5 s | Not separated | |
+
+Two running servers were evicted for slowness in the three minutes before the rack's loss, against 29 on similar hosts, and two more after it. Servers shed load 53 times in those minutes. The coordinator's loop used 0.59 cores, and it did not resign.
+
+**75 operations failed in seconds 67 and 68 of the ramp.** From second 24 to 65, two servers got no answer from any holder of the runs that they had to open. They lost 39 ranges, and registered again with a new log five times.
+That fits these machines' slow first packets between two hosts, as do the two generators, but we did not establish it. A server that is reachable only in part must not fail writes, so this is an open bug.
+
+## What stands in the way now
+
+1. **A restart saves almost nothing in its first 7 s.** The first rows come after 3 to 6 s of starting, electing and registering. Clients then reconnect, and cold servers read their logs and indexes. From there the cluster saves up to 830,000 rows/s, four times the arrival rate.
+2. **After the backlog, the p99 stays near 1 s for 4 to 20 s.** The loop waits for a core 40 to 45% of the time, while the compilers, the deferred flushes and the machines' network share two cores with it.
+3. **The survivors of a rack have 0.4 of their 3 cores idle** in the second after the cut, and the generators 0.5. Giving the log reads less CPU gained nothing, so they are not the main cause.
+4. **Detection takes 0.4 to 0.6 s** of one server's 0.75 s. It follows the heartbeat gaps of hosts that withhold CPU.
