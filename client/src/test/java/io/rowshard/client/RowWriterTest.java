@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.rowshard.runtime.NettyRuntime;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -198,9 +199,20 @@ final class RowWriterTest {
       // Continuous collections can starve a worker that has not returned from the delivery yet.
       Thread.sleep(i);
       System.gc();
+      releaseCaughtException();
     }
 
     assertThat(failure.get()).isNull();
+  }
+
+  /**
+   * Overwrites HotSpot's GC root {@code JavaThread::_vm_result}, where C1-compiled code can leave
+   * the exception that this thread has caught. The first allocation after a collection does so,
+   * because it calls the VM for a new allocation buffer.
+   */
+  @SuppressWarnings("ReachabilityFenceUsage") // The fence only prevents allocation elimination.
+  private static void releaseCaughtException() {
+    Reference.reachabilityFence(new byte[1]);
   }
 
   private static Mutation createFailingWrite() {
