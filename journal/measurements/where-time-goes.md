@@ -262,7 +262,8 @@ Then cb8e53ed and 147c1478 alternated on one cluster, in this order. No answer w
 | 147c1478 | 3%; 11% | 41 | 1.04; 0.67 | 3.1; 2.2 | 1.2; 1 | 13, 14 | 17, 18 | 0, 0 | 8,557 |
 
 - **A rack's return is worse in each pair.** In the first run of 147c1478, a returned server's disk hung and its log stalled, which set the 4.7 s; its other stalls reached 2.0 s. The rack now takes ranges 10 s earlier, beside its repairs. We did not test whether that is the cause.
-- **The gain in rows per CPU second is that of cold code**, of which these runs mostly consist. Warm code costs [about 4% more](../design/runtime/compilation-order.md) in its first minutes. The equilibrium shape was not measured again.
+- **The gain in rows per CPU second is that of cold code**, of which these runs mostly consist. Warm code costs [about 4% more](../design/runtime/compilation-order.md) in its first minutes.
+  In the shortened equilibrium shape on three servers of one idle machine, cb8e53ed and 584178f5 alternated: 15,779, 16,132 and 16,175 rows per CPU second against 15,738, 17,233 and 16,677. Both used 1.2 GiB for each server.
 
 Twelve servers had TLS, packets of 1,500 bytes, change streams and disks of 125 MiB/s. A rack lost power at second 78 and started at 103. All nodes lost power at 153 and started at 158, and one lost it again from 170 to 175. Each row is one run on its own hosts.
 
